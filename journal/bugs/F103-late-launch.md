@@ -1,5 +1,9 @@
 # F103: a late launch from copied keys directories waits while one node is absent
 
+This is now one case of a single designed wait, [the fence](../recovery.md). The node cannot tell it from a rollback, names the wait, and `keys accept-copy` ends it without a restart. Test: `late_installations_start_once_they_are_accepted`.
+
+## Until release 0.5.3
+
 An independent test of the [detection of restores](K1-restored-majority.md) copied unused keys directories, and started 75% of the stake in slot 70. No block was proposed. Release 0.4.0 started.
 
 This is a cost of that detection, and stays. From the third epoch on, the nodes have the inputs of nodes that are restored from backups of before the launch, cut off from a chain that has finalized.

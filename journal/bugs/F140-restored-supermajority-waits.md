@@ -1,5 +1,9 @@
 # F140: two thirds of the stake that are restored after a long outage wait for the operator
 
+This is now one case of a single designed wait, [the fence](../recovery.md). The node cannot tell it from a rollback, names the wait, and `keys accept-copy` ends it without a restart. Test: `supermajority_resumes_from_an_old_backup_after_an_outage_only_once_it_is_accepted`.
+
+## Until release 0.5.3
+
 An independent test of restores found that a node with 70% of the stake, restored from a backup of three epochs before, stays in `intact_evidence` beside the intact 30%. The documentation had no step for an old backup.
 
 The length of the outage decides, and not the age of the backup. The node resumes if the others' chain has justified the second epoch before its start (`supermajority_resumes_from_an_old_backup_after_a_short_outage`).

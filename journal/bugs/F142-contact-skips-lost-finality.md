@@ -1,5 +1,9 @@
 # F142: a restored node that was in contact in its start epoch reverts finality
 
+This is now one case of a single designed wait, [the fence](../recovery.md). The node cannot tell it from a rollback, names the wait, and `keys accept-copy` ends it without a restart. Test: `node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization`.
+
+## Until release 0.5.3
+
 It was found by reading the shortcut that [F17](F17-restore-after-reorg.md) had added. A node got finalized epoch 2 from another node's fork, and both were restored. It then reported epoch 0.
 
 Its signatures showed contact with the others until its start epoch, and all stake had signed, so it skipped `lost_finality`. That assumed that the source of any later finality still held it. The shortcut is gone.

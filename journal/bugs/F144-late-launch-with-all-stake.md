@@ -1,5 +1,9 @@
 # F144: a late launch from copied keys directories waits although all stake signs
 
+Closed by [the fence](../recovery.md), which has no exception for a late launch. Test: `unused_copies_of_all_stake_keep_their_finality_while_every_holder_is_cut_off`.
+
+## Until release 0.5.3
+
 A rerun of earlier reproductions launched networks thousands of slots after genesis, from copies of the directories that `genesis` wrote. Since the fix of [F99](F99-all-validators-restored.md), all nodes stayed in `intact_evidence`. Release 0.4.0 launched.
 
 A start is now a launch if all stake has signed, the node's record is complete and unused, it holds [no block](F208-restore-passes-for-launch.md) up to its start slot, and no peer claims finality.

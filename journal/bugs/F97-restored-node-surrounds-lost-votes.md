@@ -1,5 +1,9 @@
 # F97: a node that is restored from files surrounds its lost votes
 
+This is now one case of a single designed wait, [the fence](../recovery.md). The node cannot tell it from a rollback, names the wait, and `keys accept-copy` ends it without a restart. Test: `copied_node_votes_in_a_stall_only_once_it_is_accepted`.
+
+## Until release 0.5.3
+
 An independent test of the [detection of restores](K1-restored-majority.md) restored a node beside 35% of the stake that had been cut off before an epoch was justified. After two epochs it voted with the older source, and 72 of its 125 validators were slashed.
 
 An intact third has voted for every justified checkpoint, but need not hold the block that justifies it. The wait for that source expired after two epochs, and did not apply to a node with over a third of the stake.

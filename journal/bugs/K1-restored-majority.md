@@ -1,9 +1,13 @@
 # K1: restored and stale nodes take each other for evidence
 
+Closed for finality by [the fence](../recovery.md): no node without a matching marker reports less than the time allows, however much stake was restored. Test: `snapshots_and_stale_majority_keep_their_finality`. After a snapshot and a reboot, a surround vote remains possible if no member of the quorum holds the lost source. That is a limit: `snapshot_without_a_holder_in_its_quorum_equals_a_power_loss`.
+
+## Until release 0.5.3
+
 An independent test of release 0.4.0's candidate restored three of eight nodes beside two that had been cut off. Together they had over half of the stake, so they became
 current. Finality went from epoch 2 to 0, and 190 of 512 validators were slashed.
 
-## Cause
+### Cause
 
 A restore was assumed to be identical to an outage, after which a majority must resume. That holds only for a snapshot of a device.
 
@@ -13,7 +17,7 @@ A restore was assumed to be identical to an outage, after which a majority must 
 | `cp` over the file; `rsync --inplace` | The same | The same | Later than the last write |
 | `rsync -a`; `tar x`; `mv` of a backup | Another | Later | Later than the last write |
 
-## Fix
+### Fix
 
 Each write of the signing record appends a stamp with those three values, under the same fsync. A start that finds other values sets a flag, which later stamps carry until the
 node has caught up. A change time that is too old is no sign, since a power loss causes it.
@@ -27,12 +31,12 @@ none resumed. The head must now be over eight slots behind.
 Tests: `copied_and_stale_majority_is_silent_until_it_reaches_intact_nodes`, `copies_of_all_directories_resume_with_all_stake_or_after_they_are_accepted`,
 `majority_resumes_after_every_node_has_lost_its_newest_block`, `a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then`, and the simulator's `file-restore` family. In the rerun no node reported less than epoch 2.
 
-## Cost
+### Cost
 
 A `chown` or `chmod` of the record counts as a copy. If two thirds of the stake are copied at once and over 5% is offline or the outage is long, the network needs `keys accept-copy`.
 Each write of the record has one more `pwrite` and two `statx` calls.
 
-## What stays open
+### What stays open
 
 A snapshot keeps all three values. `snapshots_and_stale_majority_keep_their_finality` is expected to fail, and `majority_resumes_after_an_outage_beside_stale_hosts` gives
 the nodes the same directories, clocks and peers in a run in which they must resume. The rule of a third also has no margin for signers that lie about being intact.

@@ -1,5 +1,9 @@
 # K2: a restore with the clock set back looks like a quick restart
 
+A limit, which `docs/promises.md` states. `resumed_snapshot_of_the_memory_equals_an_earlier_partition` gives the node identical inputs in two runs. Once the clock is corrected, the jump sets a fence: `clock_jump_sets_a_fence_although_the_marker_matches`.
+
+## Until release 0.5.3
+
 An independent test restored cut-off nodes and set their clocks back by the backup's age. They reported the old chain and false 404s, and validators proposed twice.
 
 The age of `last_current` came from the system clock. The file now also has the boot's ID and the slot's start on `CLOCK_BOOTTIME`. A restart is quick only in the same boot, within four slots on both

@@ -1,20 +1,24 @@
 # K32: a restored node on a slow clock stops for duplicate keys
 
+Closed among honest peers: a node without a matching marker [counts only votes that arrive by gossip](../recovery.md#the-answer-has-no-nonce). Test: `node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock`. It stays open against a peer that replays old gossip: `replayed_gossip_is_no_answer_on_a_shared_slow_clock` is expected to fail. That entry says why the nonce was not built.
+
+## Until release 0.5.3
+
 The simulator found it, in the seeds of [K71](K71-false-stop-seed.md) and [K72](K72-false-stop-seed.md).
 
-## Cause
+### Cause
 
 The stop was a symptom. The node had started with a clock ten slots slow, and waited alone. A peer with the same lag came when that clock had reached the lost slots. Its stored majority votes were after the
 node's start slot and recent on its clock, so they passed for evidence. The node became current with a minority, and then saw its lost signatures.
 
-## Fix
+### Fix
 
 In the same boot, the [boot clock](K2-restore-with-clock-set-back.md) gives the right start slot. After a reboot, a node with a copied or lost record needs evidence that is newer than any signature of its keys that it sees while it waits.
 The threshold for duplicates is unchanged, so a true duplicate is detected as early as before.
 
 Tests: `votes_beside_the_nodes_own_lost_signatures_are_no_evidence`, `votes_of_lost_slots_are_no_evidence_on_a_clock_that_is_set_back`.
 
-## What stays open
+### What stays open
 
 A snapshot, or a node without keys, has no such sign after a reboot if every peer in reach shares its lag. `node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock` is expected to fail.
 Its directories, clocks and votes are those of a restore at the earlier time. An attempt let a rebooted copy without keys count only presence, which no peer stores, and made every node answer requests for it.

@@ -1,5 +1,9 @@
 # K7: a second node with a copied record signs before it detects the first
 
+A limit, which `docs/promises.md` states. `copy_beside_a_cut_off_original_equals_a_move` gives the node identical inputs in two runs.
+
+## Until release 0.5.3
+
 A recorded run on processes showed one block and one vote of the second node before its stop.
 
 A foreign signature counted only from the fourth slot after the start, since earlier ones can be a lost process's, but signing began in the third. A node now signs nothing for two slots after any signature
@@ -7,7 +11,7 @@ of its keys that it did not make. A running original keeps extending that until 
 
 Test: `copy_signs_nothing_beside_its_running_original`.
 
-## What stays open
+### What stays open
 
 If both start together, are cut off from each other, or the original rarely signs, the copy sees nothing of it. Its inputs are those of a node whose keys were moved, which must sign by the next epoch. Waiting for two epochs after
 every copy would break that promise, and two copies that start together would still end the wait together. `two_copies_that_start_together_do_not_both_sign` is expected to fail.

@@ -1,5 +1,9 @@
 # K73: view digests differ after one node has adopted its floor
 
+Closed: a node no longer adopts its floor. It signs, and reports once a held block finalizes the floor or a later checkpoint. Its store never holds finality without a proof, so the wait outlasts a restart, which the second attempt below lacked. Test: `floor_that_no_block_proves_is_not_reported_also_after_a_restart`.
+
+## Until release 0.5.3
+
 The simulator found it in `blackout` 25280383: heads were equal, and one digest differed for over four slots. It stays open. Seed 91000133 has the same symptom on a wiped host that kept its floor, and its log shows a floor that no peer serves.
 
 `adopted_floor_changes_neither_the_head_nor_the_view_digest` confirms the cause without a seed, and is expected to fail. The block that finalized a checkpoint is lost everywhere, and only one node's floor remembers it. The digest

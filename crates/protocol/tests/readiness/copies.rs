@@ -664,3 +664,31 @@ fn copied_node_resumes_after_an_outage_once_it_is_accepted() {
     network.run_slots(140);
     assert!(get_first_report(&network, 0).1 >= 2 && get_finalized_epoch(&network, 0) > 1000);
 }
+
+mod known_issues {
+    use cassowary_types::p2p::Topic;
+
+    use super::*;
+
+    /// Host 1 has the blocks up to slot 20, and the same slow clock as the restored host 0.
+    #[test]
+    #[should_panic(expected = "old votes passed for evidence")]
+    fn replayed_gossip_is_no_answer_on_a_shared_slow_clock() {
+        let mut network = Network::new(&[0, 0, 100]);
+        network.run_slots(10);
+        let backup = network.copy_directories(0);
+        network.run_slots(10);
+        let old_vote = network.hosts[2].ptc_votes.last().unwrap().clone();
+        network.stop_node(1);
+        network.run_slots(10);
+        network.hosts[..2].iter_mut().for_each(|it| (it.side, it.clock_offset_slots) = (1, -13));
+        network.reboot_node(0, backup);
+        network.run_slots(3);
+        network.start_node(1);
+        network.run_steps(2);
+        assert_eq!(network.get_state_name(0), "evidence");
+        network.send_gossip(0, Topic::PtcVote, old_vote);
+        network.run_slots(4);
+        assert_eq!(network.get_state_name(0), "evidence", "old votes passed for evidence");
+    }
+}

@@ -98,3 +98,30 @@ fn original_whose_copy_has_run_elsewhere_equals_a_long_stop() {
     assert!(has_voted(&stopped, 0));
     assert!(get_first_report(&replaced, 0).1 < get_finalized_epoch(&replaced, 1));
 }
+
+/// Hosts 0 and 1 either stop in slot 100, or justify further epochs first. Host 1 then never returns, and host 0
+/// returns with its snapshot of slot 100 beside host 2, which has been cut off since.
+#[test]
+fn snapshot_without_a_holder_in_its_quorum_equals_a_power_loss() {
+    let [(stopped, _), (restored, lost_votes)] = [0, 70].map(|running_slots| {
+        let mut network = Network::new(&[40, 30, 30]);
+        network.run_slots(100);
+        let backup = network.create_backup(0);
+        network.hosts[2].side = 1;
+        network.run_slots(running_slots);
+        (0..2).for_each(|index| network.stop_node(index));
+        network.run_slots(140 - running_slots);
+        let host = &mut network.hosts[0];
+        (host.side, host.boot_count) = (1, 1);
+        let lost_votes = std::mem::take(&mut host.votes);
+        start_recording(&mut network, 0, backup);
+        network.run_slots(24);
+        (network, lost_votes)
+    });
+    assert_equal_inputs((&stopped, 0), (&restored, 0));
+    assert!(has_voted(&stopped, 0));
+    let (data, signers) = &restored.hosts[0].votes[0];
+    assert!(
+        lost_votes.iter().any(|it| data.is_slashable_with(&it.0) && it.1.contains(&signers[0]))
+    );
+}

@@ -62,6 +62,8 @@ pub struct Host {
     pub published: Vec<Topic>,
     /// Of the last exchange that the node has started.
     pub last_status: Status,
+    /// The PTC votes that its processes have published.
+    pub ptc_votes: Vec<Bytes>,
     pub presence_count: usize,
     pub peer_search_count: usize,
     pub peer_report_count: usize,
@@ -357,6 +359,7 @@ impl Network {
                 if matches!(topic, Topic::SubnetVote(_)) && !is_presence(topic, &body) {
                     host.record_vote(&Attestation::from_ssz_bytes(&body).unwrap());
                 }
+                host.ptc_votes.extend((topic == Topic::PtcVote).then(|| body.clone()));
                 let event = NetworkEvent::Gossip { id: MessageId(0), peer, topic, body };
                 self.events.extend(host.peers.iter().map(|receiver| (*receiver, event.clone())));
             }

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 const PUBLIC_KEY_BYTES: usize = 48;
 /// A public key, and a fingerprint of its secret key. The fingerprint spares each start the derivation of
-/// the public keys, which takes 0.1 ms each under BLS.
+/// the public keys, which is slow under BLS.
 const ENTRY_BYTES: usize = PUBLIC_KEY_BYTES + 16;
 
 type Entry = [u8; ENTRY_BYTES];
