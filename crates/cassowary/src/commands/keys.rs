@@ -90,10 +90,14 @@ fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {
         keys_dir.display()
     );
     check_key_file_network(Path::new("."), &config).with_context(describe_failure)?;
-    create_marker_directory(&path, config.genesis_block_root)
-        .and_then(|directory| write_consent(&directory))
+    let directory = create_marker_directory(&path, config.genesis_block_root)
+        .and_then(|directory| write_consent(&directory).map(|()| directory))
         .context("cannot write to the marker directory")?;
-    println!("accepted the keys directory {}; a reboot withdraws that", keys_dir.display());
+    println!("accepted the keys directory {}", keys_dir.display());
+    println!(
+        "the consent is in {} until the node uses it or the machine reboots",
+        directory.display()
+    );
     Ok(())
 }
 

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use cassowary_storage::StorageError;
-use cassowary_types::{
-    Checkpoint, Epoch, Head, PayloadStatus, Root, Slot, get_epoch, get_start_slot,
-};
+use cassowary_types::{Epoch, Head, PayloadStatus, Root, Slot, get_epoch, get_start_slot};
 
 use super::limits::{MAX_OVERDUE_BLOCKS, STORED_STATE_INTERVAL};
 use super::state_cache::Pin;
@@ -16,7 +14,11 @@ use super::{Chain, ChainEvent, ChainSnapshot, HeadEvent, LookupError, ReorgEvent
 impl Chain {
     /// Makes `checkpoint`, which is known to be finalized and whose block is held, the finalized one
     /// at the next `update_head`. Fork choice loses the votes that no block includes.
-    pub fn adopt_finality(&mut self, checkpoint: Checkpoint) -> Result<(), StorageError> {
+    #[cfg(test)]
+    pub fn adopt_finality(
+        &mut self,
+        checkpoint: cassowary_types::Checkpoint,
+    ) -> Result<(), StorageError> {
         Ok(self.restart_fork_choice(checkpoint)?)
     }
 

@@ -54,8 +54,8 @@ pub struct Signer {
     /// The `DuplicateKeys` of the keys in `KeyState::Duplicate`.
     duplicate_reason: Option<NotSigningReason>,
     status: SigningStatus,
-    /// The slot and the covering write of the record for which `status` was computed under `permit`.
-    status_inputs: Option<(Slot, u64)>,
+    /// The clock's slot and the first signing slot for which `status` holds. Any other change resets it.
+    status_inputs: Option<(Slot, Slot)>,
 }
 
 impl Signer {
@@ -115,13 +115,14 @@ impl Signer {
     /// Call it only under a permit.
     pub fn end_fences(&mut self, evidence: FenceEvidence) {
         let FenceEvidence { chain_source_epoch, quorum_source_epoch, is_accepted } = evidence;
-        self.keys.end_fences(|bounds| {
+        let has_ended = self.keys.end_fences(|bounds| {
             if is_accepted || chain_source_epoch >= bounds.fence_source_epoch {
                 Some(chain_source_epoch)
             } else {
                 quorum_source_epoch.filter(|_| !bounds.is_suspect)
             }
         });
+        self.status_inputs.take_if(|_| has_ended);
     }
 
     /// Like `Chain::sync_sources`. A record without keys has no source.
@@ -177,6 +178,7 @@ impl Signer {
             let stops_all = is_new_process && is_active(&self.keys, validator_index);
             self.keys.mark_duplicate((!stops_all).then_some(validator_index));
             self.duplicate_reason = Some(NotSigningReason::DuplicateKeys { validator_index, slot });
+            self.status_inputs = None;
         }
     }
 
@@ -223,7 +225,7 @@ impl Signer {
     }
 
     fn update_status(&mut self, chain: &Chain, slot: Slot) {
-        let inputs = (slot, self.keys.get_covering_write_number());
+        let inputs = (slot, self.get_first_signing_slot());
         if self.status_inputs.replace(inputs) == Some(inputs) {
             return;
         }

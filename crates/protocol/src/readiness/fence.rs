@@ -38,7 +38,7 @@ pub fn get_head_justified_epoch(chain: &Chain) -> Epoch {
 pub fn predict_finalized_epoch(chain: &Chain, slot: Slot) -> Epoch {
     let state = chain.get_head_state();
     let finalized = match state.get_epoch() < get_epoch(slot) {
-        true => state.predict_finality(0).1,
+        true => state.predict_finalized_checkpoint(),
         false => state.get_finalized_checkpoint(),
     };
     finalized.epoch.max(chain.get_pending_finalized().epoch)

@@ -355,7 +355,12 @@ impl ReadinessMachine {
             (None, Readiness::Waiting { .. }) => self.set_readiness(Readiness::Current),
             (None, _) => {}
         }
-        self.update_marker(chain, permit, is_new_slot)?;
+        // The old clocks in the marker are what makes a later start repeat the fence of a jump.
+        let are_keys_fenced =
+            keys.is_empty() || Some(keys.get_first_unfenced_slot()) > permit.last_lost_slot;
+        if !permit.has_clock_jumped || are_keys_fenced {
+            self.update_marker(chain, permit, is_new_slot)?;
+        }
         Ok(Some((permit, evidence)))
     }
 

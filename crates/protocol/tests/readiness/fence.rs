@@ -190,3 +190,23 @@ fn votes_of_a_downtime_are_cast_only_for_a_chain_with_a_later_block() {
     network.run_steps(1);
     assert!(list_vote_slots(&network, 0, 11).contains(&11));
 }
+
+#[test]
+fn crash_between_the_fences_of_the_node_and_its_keys_hides_no_clock_jump() {
+    let mut network = Network::new(&[60, 40]);
+    network.run_slots(140);
+    network.stop_node(1);
+    network.hosts[0].is_paused = true;
+    network.run_slots(100);
+    (network.hosts[0].is_paused, network.hosts[0].boot_offset_slots) = (false, -100);
+    network.run_steps(24);
+    assert_eq!(network.get_state_name(0), "peer_search");
+    // The node's record takes three operations, and the signing record fails.
+    network.hosts[0].directories.keys.fail_after(3);
+    network.hosts[0].clock_offset_s = 1;
+    network.run_failing_step(0);
+    network.hosts[0].directories.keys.fail_after(u64::MAX);
+    network.start_node(0);
+    network.run_slots(8);
+    assert_keys_are_fenced(&network, 0);
+}

@@ -125,3 +125,21 @@ fn snapshot_without_a_holder_in_its_quorum_equals_a_power_loss() {
         lost_votes.iter().any(|it| data.is_slashable_with(&it.0) && it.1.contains(&signers[0]))
     );
 }
+
+#[test]
+fn unused_backup_on_a_clock_before_genesis_equals_a_launch() {
+    let [launched, restored] = [0, 140].map(|age_slots| {
+        let mut network = Network::before_genesis(&[25, 75]);
+        let backup = network.create_backup(0);
+        network.run_slots(age_slots);
+        network.stop_node(0);
+        let host = &mut network.hosts[0];
+        (host.side, host.boot_count, host.clock_offset_slots) = (1, 1, -10 - age_slots as i64);
+        start_recording(&mut network, 0, backup);
+        network.run_slots(2);
+        network
+    });
+    assert_equal_inputs((&launched, 0), (&restored, 0));
+    assert_eq!([&launched, &restored].map(|network| get_first_report(network, 0)), [(0, 0); 2]);
+    assert_eq!(get_finalized_epoch(&restored, 1), 2);
+}

@@ -270,6 +270,13 @@ impl Network {
         self.hosts[index].markers.open_file(CONSENT_FILE).unwrap().write_at(0, b"1").unwrap();
     }
 
+    /// Runs one step of host `index` that ends with a failed write, and stops the host.
+    pub fn run_failing_step(&mut self, index: usize) {
+        self.update_boot_clocks();
+        let (now, host) = (self.read_clock(index), &mut self.hosts[index]);
+        host.node.take().unwrap().poll(now).unwrap_err();
+    }
+
     pub fn run_slots(&mut self, slot_count: u64) {
         self.run_steps(slot_count * STEPS_PER_SLOT);
     }

@@ -189,27 +189,6 @@ fn states_equal_those_of_release_0_3_0_until_depletion_cancels_the_pending_eject
 }
 
 #[test]
-fn leaked_weight_is_a_close_lower_bound_of_an_absent_validators_weight() {
-    for validator_count in [8, 64] {
-        let builder = ChainBuilder::new(1, validator_count);
-        let mut state = advance_state(&builder, 1);
-        // Without a richer validator, none is ejected.
-        state.columns.balances.set(7, 40_000_000_000);
-        let mut earlier_states = vec![state.clone()];
-        for epoch in 1..4400 {
-            process_slots(&mut state, epoch * 32, builder.get_config()).unwrap();
-            let weight = state.get_vote_weight(0);
-            for bound in earlier_states.iter().map(|it| it.compute_leaked_weight(0, epoch)) {
-                assert!(bound <= weight, "epoch {epoch}: {bound} exceeds {weight}");
-                assert!(epoch > 1000 || bound >= weight / 10 * 9, "epoch {epoch}: {bound}");
-            }
-            earlier_states.extend((epoch % 1000 == 0).then(|| state.clone()));
-        }
-        assert_eq!(state.get_vote_weight(0), 0);
-    }
-}
-
-#[test]
 fn leak_ejects_while_a_validator_remains_and_never_cancels_a_slashed_exit() {
     let builder = ChainBuilder::new(1, 8);
     let mut state = advance_state(&builder, 1);

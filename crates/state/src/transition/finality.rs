@@ -1,7 +1,6 @@
 //! Casper FFG justification and finalization.
 
-use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Epoch, Root, Slot, get_start_slot};
+use cassowary_types::{Checkpoint, Epoch, Root, get_start_slot};
 
 use crate::BeaconState;
 use crate::participation::TARGET_FLAG;
@@ -14,21 +13,13 @@ pub struct Finality {
 }
 
 impl BeaconState {
+    /// Returns the finalized checkpoint at the end of the state's epoch if no further vote is included.
+    pub fn predict_finalized_checkpoint(&self) -> Checkpoint {
+        self.resolve_checkpoint(self.compute_finality().finalized)
+    }
+
     /// Returns the finality at the end of the state's epoch if no further vote is included.
     pub(crate) fn compute_finality(&self) -> Finality {
-        self.compute_finality_with(0)
-    }
-
-    /// Returns the justified and the finalized checkpoint at the end of the state's epoch if the whole
-    /// committees of `vote_slot_count` further slots, at most 21, vote for its target.
-    pub fn predict_finality(&self, vote_slot_count: Slot) -> (Checkpoint, Checkpoint) {
-        let weight = self.get_total_weight() * vote_slot_count / SLOTS_PER_EPOCH;
-        let Finality { justified, finalized, .. } = self.compute_finality_with(weight);
-        (self.resolve_checkpoint(justified), self.resolve_checkpoint(finalized))
-    }
-
-    /// `added_weight` is that of further votes for the current epoch's target.
-    fn compute_finality_with(&self, added_weight: u64) -> Finality {
         let fields = &self.fields;
         let epoch = self.get_epoch();
         let mut bits = fields.justification_bits;
@@ -46,7 +37,7 @@ impl BeaconState {
             justified = self.get_epoch_checkpoint(epoch - 1);
             bits |= 0b10;
         }
-        if is_justified(epoch, fields.flag_weights.current_epoch[TARGET_FLAG] + added_weight) {
+        if is_justified(epoch, fields.flag_weights.current_epoch[TARGET_FLAG]) {
             justified = self.get_epoch_checkpoint(epoch);
             bits |= 0b1;
         }

@@ -1,12 +1,10 @@
 //! Rewards, penalties and the inactivity leak, with Altair's weights.
 
+use cassowary_types::Gwei;
 use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
-use cassowary_types::{Epoch, Gwei};
 
-use super::epoch::DOWNWARD_THRESHOLD;
-use super::exits::EJECTION_INCREMENTS;
 use crate::column::{Column, is_all_zero};
-use crate::fields::{EXIT_INITIATED, GWEI_PER_INCREMENT};
+use crate::fields::GWEI_PER_INCREMENT;
 use crate::participation::{FLAG_COUNT, HEAD_FLAG, TARGET_FLAG};
 use crate::{BeaconState, StateError};
 
@@ -198,33 +196,6 @@ impl BeaconState {
             }
         }
         self.record_issuance(0, penalties);
-    }
-
-    /// Returns a lower bound of the vote weight of validator `index` in `epoch`, on a descendant chain that
-    /// lacks all its votes. It is `get_vote_weight` if no inactivity leak can have begun by then.
-    pub fn compute_leaked_weight(&self, index: usize, epoch: Epoch) -> Gwei {
-        let (weight, epoch_count) =
-            (self.get_vote_weight(index), epoch.saturating_sub(self.get_epoch()));
-        if epoch_count <= MIN_EPOCHS_TO_INACTIVITY_PENALTY {
-            return weight;
-        }
-        let [epoch_count, base_reward] =
-            [epoch_count, self.get_base_reward_per_increment()].map(u128::from);
-        let [score, bias] =
-            [self.columns.inactivity_scores.get(index), INACTIVITY_SCORE_BIAS].map(u128::from);
-        let score_sum = epoch_count * (score + bias * (epoch_count + 1) / 2);
-        // Missed duties cost 42/64 of the base reward. The rest allows for its rise as the total weight falls.
-        let penalty = u128::from(weight / GWEI_PER_INCREMENT) * base_reward * epoch_count
-            + u128::from(weight).saturating_mul(score_sum) / (bias * INACTIVITY_PENALTY_QUOTIENT);
-        let balance = u128::from(self.columns.balances.get(index)).saturating_sub(penalty) as Gwei;
-        let leaked_weight = match balance + DOWNWARD_THRESHOLD < weight {
-            true => balance - balance % GWEI_PER_INCREMENT,
-            false => weight,
-        };
-        let may_exit = self.columns.validator_flags.get(index) & EXIT_INITIATED != 0
-            || (leaked_weight < weight
-                && leaked_weight <= u64::from(EJECTION_INCREMENTS) * GWEI_PER_INCREMENT);
-        if may_exit { 0 } else { leaked_weight }
     }
 
     /// Pays the proposers and the sync committee for the blocks of the current epoch.

@@ -229,11 +229,13 @@ impl SlashingProtection {
         table.set_bounds(entry, new_bounds);
     }
 
-    /// Applies `update` to each key that is in the directory.
-    pub(super) fn update_groups(&mut self, update: impl Fn(VoteBounds) -> VoteBounds) {
-        self.store.is_dirty |= self.store.record.vote_bounds.update_groups(|bounds| {
+    /// Applies `update` to each key that is in the directory, and returns whether any has changed.
+    fn update_groups(&mut self, update: impl Fn(VoteBounds) -> VoteBounds) -> bool {
+        let is_changed = self.store.record.vote_bounds.update_groups(|bounds| {
             if bounds.state == KeyState::Removed { bounds } else { update(bounds) }
         });
+        self.store.is_dirty |= is_changed;
+        is_changed
     }
 
     /// States that the keys have signed nothing for `first_signing_slot` or later.
@@ -283,7 +285,8 @@ impl SlashingProtection {
     }
 
     /// Ends the fence of each key for whose bounds `find_source` returns the lowest source that is safe.
-    pub fn end_fences(&mut self, find_source: impl Fn(VoteBounds) -> Option<Epoch>) {
+    /// Returns whether there was one.
+    pub fn end_fences(&mut self, find_source: impl Fn(VoteBounds) -> Option<Epoch>) -> bool {
         self.update_groups(|bounds| match find_source(bounds) {
             Some(epoch) if bounds.state >= KeyState::Observed => VoteBounds {
                 is_suspect: false,
@@ -291,7 +294,7 @@ impl SlashingProtection {
                 ..bounds.raise_to(epoch.min(bounds.fence_source_epoch), 0)
             },
             _ => bounds,
-        });
+        })
     }
 
     /// Observes the keys in one of `states` until `resume_epoch`. Those that were not yet observed get a fence
@@ -329,7 +332,7 @@ impl SlashingProtection {
             Some(index) => {
                 self.find_entry(index).into_iter().for_each(|it| self.update_entry(it, mark))
             }
-            None => self.update_groups(mark),
+            None => _ = self.update_groups(mark),
         }
     }
 }
