@@ -89,8 +89,10 @@ impl HistoryStore {
         for index in slots.start / SLOTS_PER_CHUNK..slots.end.div_ceil(SLOTS_PER_CHUNK) {
             let chunk_slots = get_chunk_slots(index);
             let mut start_slot = slots.start.max(chunk_slots.start);
-            start_slot =
-                self.staged.find_part(start_slot).map_or(start_slot, |it| it.summary.end_slot);
+            if let Some(part) = self.staged.find_part(start_slot) {
+                let proven_end_slot = part.summary.end_slot.min(self.staged.get_anchor_slot() + 1);
+                start_slot = start_slot.max(proven_end_slot);
+            }
             let mut end_slot = slots.end.min(chunk_slots.end);
             while start_slot < end_slot {
                 let (records, damaged_slot) =

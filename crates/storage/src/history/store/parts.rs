@@ -38,7 +38,10 @@ impl HistoryStore {
             self.link_parts(period * CHUNKS_PER_PERIOD..(period + 1) * CHUNKS_PER_PERIOD, false)?;
         }
         let has_chunk = |part: &Part| part.has_blocks() && part.summary.covers(chunk.get_summary());
-        if self.staged.iter_parts_of(index).any(has_chunk) {
+        // The slots of a part after the anchor are not proven, and can be of another chain than `chunk`.
+        if chunk.get_summary().end_slot <= self.staged.get_anchor_slot() + 1
+            && self.staged.iter_parts_of(index).any(has_chunk)
+        {
             return Ok(());
         }
         let mut joined = None;

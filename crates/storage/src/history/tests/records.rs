@@ -1,7 +1,10 @@
-//! A chunk's records without its blocks, and the reverse.
+//! A chunk's records without its blocks, and the reverse; the keys that verify them.
 
 use std::os::unix::fs::MetadataExt;
 
+use cassowary_state::Registry;
+
+use super::keys::KeysFile;
 use super::*;
 use crate::OsDisk;
 
@@ -75,4 +78,28 @@ fn damaged_records_are_rebuilt_from_their_blocks_without_a_peer() {
     disk.open_file("records").unwrap().write_at(20_000, b"damaged").unwrap();
     let report = audit_history(disk).unwrap();
     assert_eq!((report.failed_count, report.coverage.get_verified_ranges()), (1, &[0..=699][..]));
+}
+
+#[test]
+fn keys_file_grows_with_the_registry_and_is_replaced_if_it_differs() {
+    let (disk, anchor) = (MemoryDisk::default(), CHAIN.get_anchor(0));
+    let metadata =
+        metadata::Metadata { genesis_block_root: anchor.get_config().genesis_block_root };
+    let (validator_keys, builder_keys) = (
+        anchor.get_registry().get_validator_keys().to_vec(),
+        anchor.get_registry().get_builder_keys().to_vec(),
+    );
+    let mut previous_bytes = Vec::new();
+    for (indices, is_appended) in [(0..300, true), (0..400, true), (1..200, false)] {
+        let registry =
+            Registry::from_keys(validator_keys[indices].to_vec(), builder_keys.clone()).unwrap();
+        let (data, config) = (anchor.get_data().clone(), anchor.get_config().clone());
+        let anchor = HistoryAnchor::from_parts(data.clone(), Arc::new(registry), config);
+        KeysFile::open(&disk, metadata, &anchor).unwrap().append(&disk, metadata, &anchor).unwrap();
+        let restored = keys::restore_anchor(&disk.copy_synced(), metadata, data).unwrap();
+        assert_eq!(restored.get_registry().get_root(), anchor.get_registry().get_root());
+        let bytes = read_file(&disk, keys::KEYS_FILE);
+        assert_eq!(bytes.starts_with(&previous_bytes), is_appended);
+        previous_bytes = bytes;
+    }
 }

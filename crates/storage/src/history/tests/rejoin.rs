@@ -115,3 +115,17 @@ fn link_that_contradicts_the_stored_anchor_is_refused_before_any_write() {
     let result = store.put_link(anchor.get_data(), &fetch_link(&store, &anchor));
     assert!(matches!(result, Err(StorageError::ConflictingHistory { .. })));
 }
+
+#[test]
+fn link_to_an_abandoned_checkpoint_of_another_chain_costs_no_own_block() {
+    let (mut store, _) = linking::FORK.create_holder(0);
+    let (anchor, request) = (
+        CHAIN.get_anchor(LAST_SLOT),
+        HOLDER.get_coverage().anchor.clone().unwrap().get_chunk_request(0).unwrap(),
+    );
+    let link = anchor.verify_chunk(request, HOLDER.read_chunk_response(request).unwrap()).unwrap();
+    store.put_link(anchor.get_data(), &link).unwrap();
+    assert_eq!(linking::FORK.archive(&mut store, 0, 200).unwrap(), 200);
+    assert_eq!(store.get_reader().get_coverage().get_verified_ranges(), [0..=199]);
+    linking::FORK.check_verified_ranges(&store.get_reader(), 13);
+}
