@@ -1,7 +1,7 @@
-# K18: verified slots are refused after a distant checkpoint (open)
+# K18: verified slots were refused after a distant checkpoint
 
 Known from [bounds.md](../bounds.md). After a restart with a `--checkpoint` over 8,192 slots past the stored anchor, the slots of
-that anchor's unfinished period get 503 until backfill links them.
+that anchor's unfinished period got 503 until backfill linked them.
 
 Release 0.4.0 kept the old anchor and answered from it. That served a forged chain as verified (F1), so it is undone, and these
 slots now leave the verified ranges too. One chunk from any peer verifies all of them again.
@@ -26,5 +26,15 @@ would still prove nothing after the best update. Serving only the blocks and pay
 The second symptom is a 503 for an older `trusted_root` while the chunks with its block roots are still being fetched. That is
 the refusal that backfill may give, and it ends by itself. F31 fixed the case in which it did not end.
 
-Expected to fail: `real_history_stays_verified_under_a_distant_anchor_without_a_peer` in `cassowary-storage`. The recovery is tested by
-`one_branch_verifies_real_history_again_after_any_anchor_jump`.
+## Fix
+
+The node adopts the checkpoint only together with the link. Once it has the state, from peers or from a file, it downloads the chunk of its own last
+finalized block with the branch, through the backfill scheduler and so with its defences. It commits that chunk under the old anchor, and then moves. A crash between
+the two leaves a part that ends after the anchor, which is harmless. The chunk also decides what the node could not before: if it has another block at the stored anchor's slot,
+the checkpoint is refused, where the node used to replace its history.
+
+If no peer announces the chunk for 10 s, or none delivers it in 60 s, the node goes on as before. Waiting for ever would halt a validator whose peers all have `--history-slots`.
+That remainder is the limit shown above: `unfinished_period_is_not_served_under_a_distant_anchor_without_a_link` runs a real and a forged history against one anchor.
+
+Tests: `verified_slots_stay_verified_when_a_distant_checkpoint_is_adopted`, `link_keeps_every_verified_slot_at_each_write_of_a_distant_jump`,
+`link_that_contradicts_the_stored_anchor_is_refused_before_any_write`.

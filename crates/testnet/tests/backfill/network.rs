@@ -9,8 +9,8 @@ use cassowary_state::Anchor;
 use cassowary_storage::{HistoryOptions, StorageError};
 use cassowary_testnet::hostile::history::{Behaviour, Forger, ForgerOptions, Reply};
 use cassowary_types::p2p::{
-    InboundId, NetworkCommand, NetworkEvent, Offense, OutboundRequest, PeerId, RequestError,
-    RequestId, Service,
+    HistoryCoverage, InboundId, NetworkCommand, NetworkEvent, Offense, OutboundRequest, PeerId,
+    RequestError, RequestId, Service,
 };
 use cassowary_types::{Epoch, Root, Timestamp};
 use rand::{RngExt, SeedableRng};
@@ -44,6 +44,7 @@ pub struct Network {
     pub bans: BTreeMap<PeerId, String>,
     /// Each node with a peer that it protects from eviction.
     pub protections: BTreeSet<(PeerId, PeerId)>,
+    pub advertisements: BTreeMap<PeerId, HistoryCoverage>,
     pub forged_response_count: usize,
     pub request_count: usize,
     pub checkpoints: BTreeMap<PeerId, Result<Anchor, CheckpointError>>,
@@ -287,6 +288,9 @@ impl Network {
             Output::Command(NetworkCommand::ProtectPeer { peer, is_protected }) => {
                 self.protections.remove(&(node, peer));
                 self.protections.extend(is_protected.then_some((node, peer)));
+            }
+            Output::Command(NetworkCommand::AdvertiseHistory(coverage)) => {
+                self.advertisements.insert(node, coverage);
             }
             Output::Command(_) => {}
         }

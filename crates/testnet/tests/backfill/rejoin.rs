@@ -7,6 +7,7 @@ use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{HistoryOptions, PayloadRetention, audit_history};
 use cassowary_testnet::hostile::history::Behaviour;
+use cassowary_types::p2p::HistoryCoverage;
 
 use crate::fixture::{FIXTURE, KEY_SEED, LAST_EPOCH, Node, get_anchor};
 use crate::network::Network;
@@ -132,4 +133,21 @@ fn distant_checkpoint_is_adopted_without_its_link_if_no_peer_has_that() {
     let node = adopt_distant_checkpoint(&mut network, true);
     assert!(network.now < Duration::from_secs(11));
     assert!(!node.reader.get_coverage().is_verified(5));
+}
+
+#[test]
+fn node_with_a_gap_that_it_does_not_backfill_advertises_only_recent_history() {
+    let mut network = Network::new(12);
+    network.add_holder();
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
+    let node = network.add_empty_node(options);
+    network.get_node(node).initialize(get_anchor(0));
+    network.get_node(node).finalize(3);
+    network.run_until_complete(node);
+    assert_eq!(network.advertisements[&node], HistoryCoverage::Complete);
+    network.get_node(node).initialize(get_anchor(40));
+    network.run_until_complete(node);
+    assert!(network.nodes[&node].reader.get_coverage().is_verified(100));
+    assert_eq!(network.advertisements[&node], HistoryCoverage::Recent);
 }
