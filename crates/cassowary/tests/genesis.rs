@@ -223,3 +223,47 @@ fn accept_copy_refuses_the_parent_of_a_keys_directory() {
     assert!(error.contains("has neither validator_keys.json nor signing_record.0"), "{error}");
     assert!(!path.join("net/keys/node_key").exists());
 }
+
+#[test]
+fn account_owns_only_generated_keys_and_is_opt_in_beside_other_parties() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_command(path, "keys generate --signatures stand-in --validators 4 --output-dir party")
+        .unwrap();
+    let party = "--public-keys party/public_keys.json";
+    for (name, options, expected_count) in [
+        ("default", "--parameter withdrawal_delay_epochs=16".into(), 1),
+        ("shared", party.to_owned(), 0),
+        ("funded", format!("{party} --accounts 2"), 2),
+    ] {
+        let arguments =
+            format!("genesis --signatures stand-in --validators 8 --output-dir {name} {options}");
+        run_command(path, &arguments).unwrap();
+        let config = NetworkConfig::load(&path.join(name).join("network.toml")).unwrap();
+        let state = Anchor::load(&path.join(name).join("genesis.ssz")).unwrap().state;
+        let (stake, supply) = (state.compute_total_vote_weight(), state.compute_supply().unwrap());
+        assert_eq!(
+            (supply.accounts, supply.builders),
+            (stake / 4 * expected_count, stake / 100),
+            "{name}"
+        );
+        let parameters = state.get_rules().parameters;
+        assert_eq!(
+            (parameters.genesis_time, parameters.slot_duration_ms),
+            (config.genesis_time, 12_000)
+        );
+        assert_eq!(parameters.withdrawal_delay_epochs == 16, name == "default");
+        let key_file = std::fs::read(path.join(name).join("keys/account-0.json")).ok();
+        let account = key_file
+            .map(|bytes| serde_json::from_slice::<Value>(&bytes).unwrap()["public_key"].clone());
+        for (index, validator) in state.iter_validators().enumerate() {
+            assert_eq!(
+                validator.owner.map(|key| json!(key)),
+                account.clone().filter(|_| index < 8),
+                "{name}"
+            );
+        }
+    }
+    let arguments = "genesis --signatures stand-in --output-dir old --chain-version 1 --accounts 1";
+    assert!(run_command(path, arguments).unwrap_err().contains("has no accounts"));
+}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use cassowary_api::ChainStatus;
+use cassowary_protocol::check_finalized_rules;
 use cassowary_storage::ChainStore;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Checkpoint, Epoch, SCHEDULE_FILE, Schedule, get_epoch, read_system_time};
@@ -25,17 +26,15 @@ pub(crate) fn adopt_schedule(
     store: &ChainStore,
     floor: Option<Checkpoint>,
 ) -> Result<(), NodeError> {
+    let confirmed_epoch = check_finalized_rules(&options.config, store)?;
     let (schedule, path) = (&options.config.schedule, options.keys_directory.join(SCHEDULE_FILE));
     let Some(epoch) = schedule.find_first_difference(Schedule::load(&path)?.get_ids()) else {
         return Ok(());
     };
     let finalized_epoch = store.get_finalized().max(floor).map_or(0, |it| it.epoch);
-    if epoch <= finalized_epoch {
-        // A stored state shows which rules the node has followed, whatever the record says.
-        match store.load_anchor().ok().flatten().filter(|it| it.state.get_epoch() >= epoch) {
-            Some(anchor) => anchor.state.check_config(&options.config)?,
-            None => return Err(NodeError::ScheduleChange { epoch, finalized_epoch, path }),
-        }
+    // The finalized block shows which rules the node has followed, whatever the record says.
+    if epoch <= finalized_epoch && confirmed_epoch < Some(epoch) {
+        return Err(NodeError::ScheduleChange { epoch, finalized_epoch, path });
     }
     tracing::info!(first_changed_epoch = epoch, "adopting a changed upgrades.toml");
     Ok(write_file_atomically(&path, schedule.to_string().as_bytes())?)

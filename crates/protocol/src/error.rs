@@ -25,4 +25,9 @@ pub enum ProtocolError {
          with --accept-old-checkpoint if the whole network has stopped that long"
     )]
     TrustExpired(#[from] TrustExpired),
+    #[error(
+        "upgrades.toml is not the schedule under which this node finalized {0}; put the network's upgrades.toml \
+         beside the network file"
+    )]
+    OtherSchedule(Checkpoint),
 }

@@ -18,6 +18,6 @@ pub use chain::{Chain, ChainEvent, ChainSnapshot};
 pub use duties::{Duties, Proposal, get_bid_parents};
 pub use error::ProtocolError;
 pub use import::{Admission, Dependency, MAX_PENDING_BYTES};
-pub use node::{Driver, Node, ResourceUsage};
+pub use node::{Driver, Node, ResourceUsage, check_finalized_rules};
 pub use readiness::{Readiness, StakeShare, StartOptions, WaitReason};
 pub use votes::{BidParent, GossipOutcome, Pools, SlotDigest};

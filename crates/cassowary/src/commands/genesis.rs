@@ -48,7 +48,7 @@ pub struct Arguments {
     #[command(flatten)]
     rules: RuleArguments,
     /// Version 1 has no accounts and no parameters, and runs on release 0.5.3 too.
-    #[arg(long, value_name = "1|2", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    #[arg(long, value_name = "1|2", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=2))]
     chain_version: u8,
     /// Adds another party's keys, from `cassowary keys generate`, after the generated ones. Repeat
     /// the option for several.

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
 use cassowary_light_client::Follower;
-use cassowary_state::BlockOptions;
+use cassowary_state::{BlockOptions, ChainBuilder};
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{NetworkConfig, Root, SignatureScheme, read_system_time};
 use futures::StreamExt;
@@ -30,10 +30,10 @@ use crate::light_client::{
 };
 use crate::publishing::forward_request;
 
-const GENESIS_PATH: &str = "/eth/v1/beacon/genesis";
+pub const GENESIS_PATH: &str = "/eth/v1/beacon/genesis";
 
 /// Starts a proxy of `node` that forwards each request for whose path `intercept` has no response.
-async fn start_proxy(
+pub async fn start_proxy(
     node: &TestNode,
     intercept: impl Fn(&str) -> Option<Response> + Send + Sync + 'static,
 ) -> String {
@@ -45,7 +45,7 @@ async fn start_proxy(
     start_server(Router::new().fallback(answer_request)).await
 }
 
-async fn edit_genesis(node: &TestNode, field: &str, value: String) -> Json<Value> {
+pub async fn edit_genesis(node: &TestNode, field: &str, value: String) -> Json<Value> {
     let mut genesis = node.get_json(GENESIS_PATH).await;
     genesis["data"][field] = json!(value);
     Json(genesis)
@@ -255,7 +255,7 @@ async fn false_slot_duration_of_one_server_does_not_flood_another() {
 
 #[tokio::test]
 async fn stale_server_is_polled_by_its_own_clock_whatever_another_claims() {
-    let (node, _, root, _) = start_stale_server().await;
+    let (node, _, root, _) = start_stale_server(&mut create_chain_builder(3000)).await;
     // The last two false clocks are behind the head, and at its slot.
     let cases = [(50, 3000), (60_000, 60_000), (60_000, 0), (60_000, 170 * 60)];
     let check_case = async |(slot_ms, age_seconds): (u64, u64)| {
@@ -501,10 +501,11 @@ async fn concurrent_clients_share_a_state_file() {
 
 /// Returns a node that stays at slot 170 of a chain at slot 3,000, the URL of a proxy that claims a
 /// later `genesis_time` for it, the trusted root, and the number of polls of the proxy.
-async fn start_stale_server() -> (TestNode, String, Root, watch::Receiver<usize>) {
-    let mut builder = create_chain_builder(3000);
+async fn start_stale_server(
+    builder: &mut ChainBuilder,
+) -> (TestNode, String, Root, watch::Receiver<usize>) {
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
-    let root = node.extend_chain(&mut builder, 1..=170)[63].root;
+    let root = node.extend_chain(builder, 1..=170)[63].root;
     node.archive();
     let genesis_time = node.config.genesis_time + 3000;
     let genesis = edit_genesis(&node, "genesis_time", genesis_time.to_string()).await;
@@ -519,7 +520,7 @@ async fn start_stale_server() -> (TestNode, String, Root, watch::Receiver<usize>
 
 #[tokio::test]
 async fn false_clock_does_not_hide_staleness_beside_an_honest_server() {
-    let (_stale_node, url, root, _) = start_stale_server().await;
+    let (_stale_node, url, root, _) = start_stale_server(&mut create_chain_builder(3000)).await;
     let mut builder = create_chain_builder(3000);
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     node.extend_chain(&mut builder, 1..=300);
@@ -530,9 +531,9 @@ async fn false_clock_does_not_hide_staleness_beside_an_honest_server() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no warning of staleness")]
-async fn known_issue_only_server_hides_staleness_with_a_false_clock() {
-    let (_node, url, root, mut poll_count) = start_stale_server().await;
+async fn only_server_cannot_hide_staleness_with_a_false_clock() {
+    let mut builder = crate::trust::create_ledger_builder(3000, 2048);
+    let (_node, url, root, mut poll_count) = start_stale_server(&mut builder).await;
     let mut command = create_client_command(&url, root, &[]);
     let mut client = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let third_poll = poll_count.wait_for(|count| *count >= 3);

@@ -20,3 +20,4 @@ mod reorganization;
 mod routes;
 mod specification;
 mod status;
+mod trust;

@@ -21,10 +21,21 @@ pub struct Workspace(TempDir);
 
 impl Workspace {
     pub async fn create() -> Self {
+        Self::create_with("--nodes 1 --slot-ms 200 --genesis-delay 0").await
+    }
+
+    pub async fn create_with(genesis_options: &str) -> Self {
         let workspace = Self(tempfile::tempdir().unwrap());
-        let arguments = "genesis --output-dir net --signatures stand-in --nodes 1 --slot-ms 200 --genesis-delay 0";
-        assert!(workspace.create_command(arguments).output().await.unwrap().status.success());
+        let arguments = format!("genesis --output-dir net --signatures stand-in {genesis_options}");
+        workspace.run_to_success(&arguments).await;
         workspace
+    }
+
+    /// Returns the output of a command that must succeed.
+    pub async fn run_to_success(&self, arguments: &str) -> String {
+        let output = self.create_command(arguments).output().await.unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -6,3 +6,4 @@ mod checkpoints;
 mod fixture;
 mod history;
 mod options;
+mod upgrades;

@@ -128,8 +128,7 @@ impl Job {
             Task::Write { items, finalized } => Outcome::Written(context.write(items, finalized)),
             Task::Read { id, read } => Outcome::Read { id, result: context.read(read) },
             Task::Replay { checkpoint, base } => {
-                let anchor = context.replay(checkpoint, base);
-                Outcome::Replayed(anchor.map_or(ReplayResult::Failed, ReplayResult::Finished))
+                Outcome::Replayed(context.replay_for_peer(checkpoint, base))
             }
             Task::AdvanceSnapshot { epoch, finalized } => {
                 Outcome::Replayed(context.advance_snapshot(epoch, &finalized))

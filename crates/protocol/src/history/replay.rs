@@ -3,14 +3,11 @@
 use std::sync::Arc;
 
 use cassowary_state::{Anchor, Registry, apply_block};
-use cassowary_storage::SNAPSHOT_INTERVAL_EPOCHS;
+use cassowary_storage::MAX_REPLAY_EPOCHS;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::{Checkpoint, Epoch, TreeHash, get_start_slot};
+use cassowary_types::{Checkpoint, Epoch, Root, TreeHash, get_start_slot};
 
 use super::jobs::JobContext;
-
-/// Bounds the work of one job.
-pub(super) const MAX_REPLAY_EPOCHS: u64 = 4 * SNAPSHOT_INTERVAL_EPOCHS;
 
 /// The earlier finalized state from which a replay starts.
 pub(super) enum ReplayBase {
@@ -21,6 +18,8 @@ pub(super) enum ReplayBase {
 pub(super) enum ReplayResult {
     Finished(Anchor),
     SnapshotAdvanced,
+    /// The finalized chain has this root in the checkpoint's epoch.
+    OtherRoot(Root),
     Failed,
 }
 
@@ -31,7 +30,7 @@ impl JobContext {
             return ReplayResult::Failed;
         };
         let result = (self.snapshots.write_snapshot(&anchor))
-            .and_then(|()| self.snapshots.remove_unused(finalized.checkpoint.epoch))
+            .and_then(|()| self.snapshots.remove_unused(finalized))
             .inspect_err(|error| tracing::warn!(%error, "cannot write a snapshot for a peer"));
         result.map_or(ReplayResult::Failed, |()| ReplayResult::SnapshotAdvanced)
     }
@@ -46,10 +45,23 @@ impl JobContext {
             None => ReplayBase::Cached(self.snapshots.load_genesis(&registry)?),
         };
         let epoch = epoch.min(base_epoch + MAX_REPLAY_EPOCHS);
-        let slot = get_start_slot(epoch);
-        let root = (finalized.state.get_block_root(slot))
-            .or_else(|| Some(self.reader.get_record(slot, None).ok()?.header.tree_hash_root()))?;
+        let root = (finalized.state.get_block_root(get_start_slot(epoch)))
+            .or_else(|| self.read_checkpoint_root(epoch))?;
         self.replay(Checkpoint { epoch, root }, base)
+    }
+
+    fn read_checkpoint_root(&self, epoch: Epoch) -> Option<Root> {
+        Some(self.reader.get_record(get_start_slot(epoch), None).ok()?.header.tree_hash_root())
+    }
+
+    /// Like `replay`, for a peer's `checkpoint`, whose root is unchecked if it is older than `block_roots`.
+    pub(super) fn replay_for_peer(&self, checkpoint: Checkpoint, base: ReplayBase) -> ReplayResult {
+        match self.read_checkpoint_root(checkpoint.epoch).filter(|root| *root != checkpoint.root) {
+            Some(root) => ReplayResult::OtherRoot(root),
+            None => {
+                self.replay(checkpoint, base).map_or(ReplayResult::Failed, ReplayResult::Finished)
+            }
+        }
     }
 
     /// Rebuilds the anchor of `checkpoint` from `base` and the later blocks.

@@ -6,13 +6,14 @@ use std::time::Duration;
 use cassowary_history::checkpoint::StateCache;
 use cassowary_history::messages::{CheckpointStatus, CheckpointStatusRequest};
 use cassowary_state::Anchor;
-use cassowary_storage::{SERVED_CHECKPOINT_EPOCHS, SnapshotStore};
+use cassowary_storage::{MAX_REPLAY_EPOCHS, SnapshotStore, get_first_served_epoch};
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::Refusal;
-use cassowary_types::{Checkpoint, Epoch, Timestamp, get_start_slot};
+use cassowary_types::{Checkpoint, Epoch, Root, Timestamp, get_start_slot};
 
 use super::jobs::Task;
 use super::outbox::Outbox;
-use super::replay::{MAX_REPLAY_EPOCHS, ReplayBase, ReplayResult};
+use super::replay::{ReplayBase, ReplayResult};
 
 /// The pause after a replay, as a multiple of its duration. Replays use half of a core at most.
 const REPLAY_PAUSE_FACTOR: u32 = 1;
@@ -32,23 +33,36 @@ pub(super) struct ServedStates {
     snapshots: SnapshotStore,
     finalized: Option<Anchor>,
     cache: StateCache,
-    /// In the order of the first requests. It holds each of the served checkpoints at most once.
+    /// In the order of the first requests. It holds each of the served epochs at most once.
     queue: VecDeque<QueuedReplay>,
     /// The checkpoint of the one running replay, and its start.
     replay: Option<(Checkpoint, Timestamp)>,
     next_replay_time: Timestamp,
     /// The served epochs whose last replay failed, and when it may be repeated.
     retry_times: BTreeMap<Epoch, Timestamp>,
+    /// The roots of the served epochs before `block_roots` for which a peer has named another.
+    old_roots: BTreeMap<Epoch, Root>,
 }
 
 impl ServedStates {
     pub fn new(snapshots: SnapshotStore) -> Self {
-        let (finalized, cache, queue, replay, next_replay_time, retry_times) = Default::default();
-        Self { snapshots, finalized, cache, queue, replay, next_replay_time, retry_times }
+        let (finalized, cache, queue, replay, next_replay_time, retry_times, old_roots) =
+            Default::default();
+        Self {
+            snapshots,
+            finalized,
+            cache,
+            queue,
+            replay,
+            next_replay_time,
+            retry_times,
+            old_roots,
+        }
     }
 
     pub fn set_finalized(&mut self, anchor: Anchor) {
-        let first_epoch = anchor.checkpoint.epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS);
+        let first_epoch = get_first_served_epoch(&anchor);
+        self.old_roots.retain(|epoch, _| *epoch >= first_epoch);
         self.retry_times.retain(|epoch, _| *epoch >= first_epoch);
         self.finalized = Some(anchor);
     }
@@ -75,12 +89,18 @@ impl ServedStates {
             return Ok(CheckpointStatus::Ready);
         }
         let finalized = self.finalized.as_ref().ok_or(Refusal::Unavailable)?;
-        let age = finalized.checkpoint.epoch.checked_sub(checkpoint.epoch);
-        if age.ok_or(Refusal::Unavailable)? > SERVED_CHECKPOINT_EPOCHS {
+        if checkpoint.epoch < get_first_served_epoch(finalized) {
             return Err(Refusal::Expired);
         }
-        let root = finalized.state.get_block_root(get_start_slot(checkpoint.epoch));
-        if root.ok_or(Refusal::Unavailable)? != checkpoint.root {
+        let slot = get_start_slot(checkpoint.epoch);
+        let root = match slot.saturating_add(SLOTS_PER_PERIOD) < finalized.state.get_slot() {
+            true => *self.old_roots.get(&checkpoint.epoch).unwrap_or(&checkpoint.root),
+            false if checkpoint.epoch > finalized.checkpoint.epoch => {
+                return Err(Refusal::Unavailable);
+            }
+            false => finalized.state.get_block_root(slot).ok_or(Refusal::Unavailable)?,
+        };
+        if root != checkpoint.root {
             return Err(Refusal::InvalidRequest);
         }
         let base_epoch = (self.snapshots.find_base_epoch(checkpoint.epoch))
@@ -91,7 +111,7 @@ impl ServedStates {
         let retry_time = self.retry_times.get(&checkpoint.epoch).copied();
         if retry_time.map_or(request.start_replay, |time| time <= now) && !is_running {
             let replay = QueuedReplay { checkpoint, base_epoch, request_time: now };
-            match self.queue.iter_mut().find(|queued| queued.checkpoint == checkpoint) {
+            match self.queue.iter_mut().find(|queued| queued.checkpoint.epoch == checkpoint.epoch) {
                 Some(queued) => *queued = replay,
                 None => self.queue.push_back(replay),
             }
@@ -137,6 +157,7 @@ impl ServedStates {
         match result {
             ReplayResult::Finished(anchor) => self.cache.insert(anchor, now),
             ReplayResult::SnapshotAdvanced => {}
+            ReplayResult::OtherRoot(root) => _ = self.old_roots.insert(checkpoint.epoch, root),
             ReplayResult::Failed => {
                 self.retry_times.insert(checkpoint.epoch, now + REPLAY_RETRY_INTERVAL);
             }

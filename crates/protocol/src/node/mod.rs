@@ -18,6 +18,7 @@ use cassowary_types::p2p::{
 };
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
+pub use self::rules::check_finalized_rules;
 use self::rules::{RulesMonitor, discard_blocks_of_other_rules};
 pub use self::step::Driver;
 use self::subscriptions::Subscriptions;
@@ -85,6 +86,7 @@ impl Node {
         options: StartOptions,
         now: Timestamp,
     ) -> Result<Self, ProtocolError> {
+        check_finalized_rules(&config, &store)?;
         discard_blocks_of_other_rules(&config, &store);
         let mut chain = Chain::open(config.clone(), store)?;
         let floor_epoch = keys.get_finality_floor().map_or(0, |floor| floor.epoch);

@@ -135,6 +135,28 @@ impl RulesMonitor {
     }
 }
 
+/// Returns the epoch of the stored finalized block if that shows the schedule of `config` to be the chain's until then.
+/// Call it before the finalized state is loaded, which another schedule would make look damaged.
+pub fn check_finalized_rules(
+    config: &NetworkConfig,
+    store: &ChainStore,
+) -> Result<Option<Epoch>, ProtocolError> {
+    let Some(checkpoint) = store.get_finalized().filter(|it| it.epoch >= EPOCHS_PER_PERIOD) else {
+        return Ok(None);
+    };
+    let (Ok(Some(block)), Ok(registry)) =
+        (store.read_block(checkpoint.root), store.load_registry())
+    else {
+        return Ok(None);
+    };
+    // The block's domain hashes the whole schedule up to its epoch.
+    match registry.is_block_signature_valid(&block, checkpoint.root, config) {
+        true => Ok(Some(get_epoch(block.message.slot))),
+        false if registry.get_validator_key(block.message.proposer_index).is_none() => Ok(None),
+        false => Err(ProtocolError::OtherSchedule(checkpoint)),
+    }
+}
+
 /// Removes the unfinalized blocks that the node imported under another schedule.
 ///
 /// A block's domain hashes the whole schedule up to its epoch, and each start removes such blocks. If there is any,

@@ -7,6 +7,7 @@ mod fork_choice_restart;
 mod migration;
 mod repair;
 mod seals;
+mod upgrades;
 
 use std::sync::Arc;
 use std::time::Duration;

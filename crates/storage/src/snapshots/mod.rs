@@ -15,9 +15,11 @@ use parking_lot::Mutex;
 use crate::{Disk, StorageError};
 
 pub const SNAPSHOT_FORMAT_VERSION: u32 = 1;
-/// A node serves the state of its finalized checkpoint and those of this many epochs before it.
+/// A node serves the state of its finalized checkpoint and those of at least this many epochs before it.
 pub const SERVED_CHECKPOINT_EPOCHS: u64 = 256;
 pub const SNAPSHOT_INTERVAL_EPOCHS: u64 = 32;
+/// Bounds the work of one replay. Snapshots older than `SERVED_CHECKPOINT_EPOCHS` are this far apart.
+pub const MAX_REPLAY_EPOCHS: u64 = 4 * SNAPSHOT_INTERVAL_EPOCHS;
 const FILE_PREFIX: &str = "snapshot-";
 const HEADER_BYTES: usize = 40;
 
@@ -31,6 +33,12 @@ pub struct SnapshotStore {
     genesis_block_root: Root,
     epochs: Arc<Mutex<BTreeSet<Epoch>>>,
     genesis_file: Option<PathBuf>,
+}
+
+/// Returns the oldest checkpoint that a node with `finalized` serves, which covers the trust period.
+pub fn get_first_served_epoch(finalized: &Anchor) -> Epoch {
+    let trust_period_epochs = finalized.state.get_rules_summary().trust_period_epochs.into();
+    finalized.checkpoint.epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS.max(trust_period_epochs))
 }
 
 fn get_file_name(epoch: Epoch) -> String {
@@ -63,15 +71,24 @@ impl SnapshotStore {
         if self.find_base_epoch(epoch).is_none_or(|base| epoch - base >= SNAPSHOT_INTERVAL_EPOCHS) {
             self.write_snapshot(anchor)?;
         }
-        self.remove_unused(epoch)
+        self.remove_unused(anchor)
     }
 
-    /// Removes the snapshots that no checkpoint needs which is served at `finalized_epoch`.
-    pub fn remove_unused(&self, finalized_epoch: Epoch) -> Result<(), StorageError> {
-        let oldest_base =
-            self.find_base_epoch(finalized_epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS));
-        let unused: Vec<_> =
-            self.epochs.lock().range(..oldest_base.unwrap_or(0)).copied().collect();
+    /// Removes the snapshots that no checkpoint needs which is served at `finalized`.
+    pub fn remove_unused(&self, finalized: &Anchor) -> Result<(), StorageError> {
+        let oldest_base = self.find_base_epoch(get_first_served_epoch(finalized)).unwrap_or(0);
+        let recent_epoch = finalized.checkpoint.epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS);
+        let old_epochs = Vec::from_iter(self.epochs.lock().range(..=recent_epoch).copied());
+        let (unused, served) =
+            old_epochs.split_at(old_epochs.partition_point(|it| *it < oldest_base));
+        let mut unused = unused.to_vec();
+        let mut kept_epoch = served.first().copied().unwrap_or(0);
+        for [epoch, next_epoch] in served.array_windows().skip(1) {
+            match next_epoch - kept_epoch <= MAX_REPLAY_EPOCHS {
+                true => unused.push(*epoch),
+                false => kept_epoch = *epoch,
+            }
+        }
         unused.into_iter().try_for_each(|epoch| self.remove(epoch))
     }
 
@@ -146,10 +163,28 @@ impl SnapshotStore {
 
 #[cfg(test)]
 mod tests {
-    use cassowary_state::ChainBuilder;
+    use cassowary_state::{ChainBuilder, GenesisOptions};
 
     use super::*;
     use crate::MemoryDisk;
+
+    #[test]
+    fn sparse_snapshots_cover_the_trust_period() {
+        let options = GenesisOptions { parameters: Some(Default::default()), ..Default::default() };
+        let (config, mut anchor) = options.create_genesis().unwrap();
+        let store =
+            SnapshotStore::open(Arc::<MemoryDisk>::default(), config.genesis_block_root).unwrap();
+        for epoch in 0..=3000 {
+            anchor.checkpoint.epoch = epoch;
+            store.record_finalized(&anchor).unwrap();
+        }
+        for epoch in 3000 - 2051..=3000 {
+            let limit =
+                if epoch < 3000 - 256 { MAX_REPLAY_EPOCHS } else { SNAPSHOT_INTERVAL_EPOCHS };
+            assert!(epoch - store.find_base_epoch(epoch).unwrap() < limit, "epoch {epoch}");
+        }
+        assert!(store.epochs.lock().len() <= 25, "{:?}", store.epochs);
+    }
 
     #[test]
     fn state_of_an_unknown_version_is_refused_and_kept() {

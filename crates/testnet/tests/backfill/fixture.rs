@@ -124,7 +124,17 @@ impl Node {
         options: HistoryOptions,
         seed: u64,
     ) -> Self {
-        let config = &FIXTURE.config;
+        Self::open_with_config(&FIXTURE.config, history_disk, chain_disk, snapshots, options, seed)
+    }
+
+    pub fn open_with_config(
+        config: &NetworkConfig,
+        history_disk: Arc<MemoryDisk>,
+        chain_disk: Arc<MemoryDisk>,
+        snapshots: SnapshotStore,
+        options: HistoryOptions,
+        seed: u64,
+    ) -> Self {
         let root = config.genesis_block_root;
         let history = HistoryStore::open(history_disk.clone(), root, options).unwrap();
         let payloads = history.get_payload_store().clone();

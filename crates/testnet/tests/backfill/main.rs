@@ -10,3 +10,4 @@ mod recovery;
 mod rejoin;
 mod serving;
 mod sockets;
+mod upgrades;

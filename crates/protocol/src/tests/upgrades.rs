@@ -1,0 +1,210 @@
+//! Nodes with and without the schedule of a chain that upgrades in epoch 256.
+
+use std::sync::LazyLock;
+
+use cassowary_state::GenesisOptions;
+use cassowary_types::{
+    NetworkConfig, PayloadHeader, RulesProof, Schedule, SignedRules, TrustExpired, Upgrade,
+    get_start_slot,
+};
+
+use super::*;
+use crate::chain::ImportOutcome;
+use crate::{Chain, Readiness, StartOptions, WaitReason};
+
+const UPGRADE_SLOT: Slot = 8192;
+const MAX_PAYLOAD_BYTES: usize = 2000;
+/// The withdrawal delay, plus the churn term of 64 validators.
+const TRUST_PERIOD_EPOCHS: u64 = 16 + 3;
+
+/// Has the blocks of the four epochs before the upgrade, and a builder whose head is the last.
+static COMMON: LazyLock<(ChainBuilder, Vec<BuiltBlock>)> = LazyLock::new(|| {
+    let parameters =
+        [("max_payload_bytes", MAX_PAYLOAD_BYTES as u64), ("withdrawal_delay_epochs", 16)];
+    let parameters = parameters.map(|(name, value)| (name.into(), value)).into();
+    let schedule = Schedule::new(vec![Upgrade { parameters, ..Upgrade::new(256) }]).unwrap();
+    let mut builder =
+        ChainBuilder::with_options(&GenesisOptions { schedule, ..Default::default() });
+    let blocks = build_blocks(&mut builder, UPGRADE_SLOT - 128..UPGRADE_SLOT);
+    (builder, blocks)
+});
+
+fn build_blocks(builder: &mut ChainBuilder, slots: impl Iterator<Item = Slot>) -> Vec<BuiltBlock> {
+    let build =
+        |slot| builder.build_block(&BlockOptions { slot: Some(slot), ..Default::default() });
+    slots.map(build).collect::<Result<_, _>>().unwrap()
+}
+
+/// Returns the builder of the chain that upgrades, or of the one that does not.
+fn create_builder(has_schedule: bool) -> ChainBuilder {
+    let (builder, blocks) = &*COMMON;
+    let schedule = builder.get_config().schedule.clone();
+    let schedule = if has_schedule { schedule } else { Schedule::default() };
+    let config = NetworkConfig { schedule, ..builder.get_config().clone() };
+    ChainBuilder::from_anchor(1, config, &blocks.last().unwrap().to_anchor())
+}
+
+/// Returns a disk with the common blocks and then `blocks`.
+fn create_disk(config: &NetworkConfig, blocks: &[BuiltBlock]) -> Arc<MemoryDisk> {
+    let disk = Arc::<MemoryDisk>::default();
+    let mut chain = Chain::open(config.clone(), create_store(disk.clone(), &COMMON.0)).unwrap();
+    import_blocks(&mut chain, COMMON.1.iter().chain(blocks));
+    disk
+}
+
+fn import_blocks<'a>(chain: &mut Chain, blocks: impl IntoIterator<Item = &'a BuiltBlock>) {
+    for built in blocks {
+        let import = chain.import_block(built.block.clone(), built.header.slot, true).unwrap();
+        assert_eq!(import.outcome, ImportOutcome::Imported, "slot {}", built.header.slot);
+        assert_eq!(chain.import_payload(&built.envelope).unwrap(), ImportOutcome::Imported);
+        chain.update_head().unwrap();
+    }
+}
+
+/// Opens a node without keys at `slot`.
+fn open_node(
+    config: &NetworkConfig,
+    disk: &Arc<MemoryDisk>,
+    slot: Slot,
+    trusted_epoch: u64,
+) -> Result<Node, ProtocolError> {
+    let store = ChainStore::open(disk.clone(), config).unwrap();
+    let keys = KeyStore::create(&MemoryDisk::default(), config, Vec::new(), 0).unwrap();
+    let options = StartOptions { is_evidence_waived: true, trusted_epoch, ..Default::default() };
+    Node::open(config.clone(), store, keys, options, config.get_slot_start(slot))
+}
+
+fn poll_slots(node: &mut Node, slots: std::ops::Range<Slot>) -> Result<(), ProtocolError> {
+    slots
+        .into_iter()
+        .try_for_each(|slot| node.poll(node.get_chain().get_config().get_slot_start(slot)))
+}
+
+#[test]
+fn late_node_drops_only_the_blocks_of_its_old_rules() {
+    let (mut old, mut new) = (create_builder(false), create_builder(true));
+    // Too few slots have a block for the branch to justify anything.
+    let old_blocks = build_blocks(&mut old, (UPGRADE_SLOT..UPGRADE_SLOT + 20).step_by(7));
+    let disk = create_disk(old.get_config(), &old_blocks);
+    let mut node = open_node(new.get_config(), &disk, UPGRADE_SLOT + 100, 0).unwrap();
+    assert_eq!(node.get_chain().get_head().root, new.get_head_root());
+    assert!(!old_blocks.iter().any(|it| node.get_chain().get_store().has_block(it.root)));
+
+    // The upgrade's first slot is skipped.
+    let new_blocks = build_blocks(&mut new, UPGRADE_SLOT + 1..UPGRADE_SLOT + 130);
+    import_blocks(node.get_chain_mut(), &new_blocks);
+    drop(node);
+    let node = open_node(new.get_config(), &disk, UPGRADE_SLOT + 130, 0).unwrap();
+    assert_eq!(node.get_chain().get_head().root, new.get_head_root());
+    assert_eq!(node.get_chain().get_finalized_anchor().state.get_version(), 2);
+    drop(node);
+    let error = open_node(old.get_config(), &disk, UPGRADE_SLOT + 130, 0).err().unwrap();
+    assert!(matches!(error, ProtocolError::OtherSchedule(_)), "{error}");
+    let node = open_node(new.get_config(), &disk, UPGRADE_SLOT + 130, 0).unwrap();
+    assert_eq!(node.get_chain().get_head().root, new.get_head_root());
+}
+
+/// Returns what a node of the chain of `builder` offers two slots into the upgrade's epoch.
+fn create_signed_rules(mut builder: ChainBuilder) -> SignedRules {
+    let blocks = build_blocks(&mut builder, UPGRADE_SLOT..UPGRADE_SLOT + 2);
+    let disk = create_disk(builder.get_config(), &blocks);
+    let mut node = open_node(builder.get_config(), &disk, UPGRADE_SLOT + 1, 0).unwrap();
+    poll_slots(&mut node, UPGRADE_SLOT + 1..UPGRADE_SLOT + 2).unwrap();
+    let commands = node.take_commands();
+    assert!(commands.iter().any(|command| matches!(command, NetworkCommand::SetEpoch(256))));
+    let find_rules = |command| match command {
+        NetworkCommand::SetSignedRules(bytes) => SignedRules::from_ssz_bytes(&bytes).ok(),
+        _ => None,
+    };
+    commands.into_iter().find_map(find_rules).unwrap()
+}
+
+#[test]
+fn node_withholds_its_head_only_for_other_rules_that_its_sync_committee_has_signed() {
+    for has_schedule in [false, true] {
+        let (own, mut other) = (create_builder(has_schedule), create_builder(!has_schedule));
+        let valid = create_signed_rules(other.clone());
+        let mut forged_signature = valid.clone();
+        forged_signature.sync_aggregate.sync_committee_bits.set(0, false).unwrap();
+        let own_rules = create_signed_rules(own.clone());
+        let foreign_branch = SignedRules { proof: valid.proof.clone(), ..own_rules.clone() };
+        let parent = other.build_block(&BlockOptions::default()).unwrap();
+        let options = BlockOptions { sync_participation: 0.45, ..Default::default() };
+        let minority = SignedRules {
+            header: parent.header,
+            sync_aggregate: other
+                .build_block(&options)
+                .unwrap()
+                .block
+                .message
+                .body
+                .sync_aggregate
+                .clone(),
+            proof: RulesProof::new(&parent.field_roots),
+        };
+
+        let (config, slot) = (own.get_config(), UPGRADE_SLOT + 2);
+        let mut node = open_node(config, &create_disk(config, &[]), slot, 0).unwrap();
+        let cases = [own_rules, foreign_branch, minority, forged_signature, valid];
+        for (index, rules) in cases.iter().enumerate() {
+            let event = NetworkEvent::SignedRules(rules.as_ssz_bytes().into());
+            node.handle_event(event, config.get_slot_start(slot)).unwrap();
+            let is_withheld = matches!(
+                node.get_readiness(),
+                Readiness::Waiting { reason: WaitReason::OtherRules { slot: UPGRADE_SLOT }, .. }
+            );
+            assert_eq!(is_withheld, index == cases.len() - 1, "case {index}");
+        }
+        poll_slots(&mut node, slot..slot + 40).unwrap();
+        assert!(node.get_snapshot().is_none());
+    }
+}
+
+#[test]
+fn payload_limit_applies_from_the_first_slot_of_the_upgrade() {
+    let builder = &COMMON.0;
+    let store = ChainStore::open(create_disk(builder.get_config(), &[]), builder.get_config());
+    let mut chain = Chain::open(builder.get_config().clone(), store.unwrap()).unwrap();
+    let parent = builder.fork_at(COMMON.1[COMMON.1.len() - 2].state.clone());
+    for (slot, payload_bytes, is_valid) in [
+        (UPGRADE_SLOT - 1, MAX_PAYLOAD_BYTES + 1, true),
+        (UPGRADE_SLOT, MAX_PAYLOAD_BYTES + 1, false),
+        (UPGRADE_SLOT + 1, MAX_PAYLOAD_BYTES, true),
+    ] {
+        let options = BlockOptions { slot: Some(slot), payload_bytes, ..Default::default() };
+        let built = parent.clone().build_block(&options).unwrap();
+        chain.import_block(built.block, slot, true).unwrap();
+        let header = PayloadHeader::from_envelope_bytes(&built.envelope.encode()).unwrap();
+        for outcome in
+            [chain.verify_payload_header(&header), chain.import_payload(&built.envelope).unwrap()]
+        {
+            assert_eq!(outcome == ImportOutcome::Imported, is_valid, "slot {slot}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn trust_expires_only_while_the_node_is_not_current() {
+    let config = COMMON.0.get_config();
+    let disk = create_disk(config, &[]);
+    let poll_at = |epoch, trusted_epoch| {
+        let slot = get_start_slot(epoch);
+        poll_slots(&mut open_node(config, &disk, slot, trusted_epoch)?, slot..slot + 1)
+    };
+    // The finalized checkpoint precedes the upgrade, from which its age counts.
+    let expiry_epoch = 256 + TRUST_PERIOD_EPOCHS;
+    poll_at(expiry_epoch, 0).unwrap();
+    let expected = TrustExpired { trusted_epoch: 253, expiry_epoch, epoch: expiry_epoch + 1 };
+    let result = poll_at(expiry_epoch + 1, 0);
+    assert!(matches!(result, Err(ProtocolError::TrustExpired(it)) if it == expected), "{result:?}");
+    poll_at(1000 + TRUST_PERIOD_EPOCHS, 1000).unwrap();
+    poll_at(1001 + TRUST_PERIOD_EPOCHS, 1000).unwrap_err();
+
+    let mut node = open_node(config, &disk, UPGRADE_SLOT, 0).unwrap();
+    let pause_slot = get_start_slot(expiry_epoch + 5);
+    poll_slots(&mut node, UPGRADE_SLOT..pause_slot).unwrap();
+    // After a pause, nothing is imported before the check.
+    let now = config.get_slot_start(pause_slot + get_start_slot(TRUST_PERIOD_EPOCHS));
+    let result = node.handle_event(NetworkEvent::PeerConnected(get_peer(0)), now);
+    assert!(matches!(result, Err(ProtocolError::TrustExpired(_))), "{result:?}");
+}
