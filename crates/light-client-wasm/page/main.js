@@ -10,6 +10,7 @@ const MAX_HEAD_AGE_SLOTS = 6n;
 const MAX_SLOT = 2n ** 64n - 1n;
 const PERMANENT_CODES = [400, 404, 410];
 const ROUTE_PREFIX = "/eth/v1/beacon/light_client";
+const RULES_PREFIX = "/cassowary/v1/light_client/rules";
 
 const options = new URLSearchParams(location.search);
 /** @type {Set<string>} The requests for period updates that the node has refused for good. */
@@ -136,11 +137,15 @@ async function throwForgery(client, signatureSlot, error) {
 /** @param {string} root */
 async function followHead(root) {
   const genesis = await fetchData("/eth/v1/beacon/genesis");
-  const slotMs = Number((await fetchData("/eth/v1/config/spec")).SLOT_DURATION_MS);
-  const readSlot = () =>
-    BigInt(Math.max(0, Math.floor((Date.now() - genesis.genesis_time * 1000) / slotMs)));
+  const spec = await fetchData("/eth/v1/config/spec");
   const bootstrap = JSON.stringify(await fetchData(`${ROUTE_PREFIX}/bootstrap/${root}`));
   const client = new LightClient(root, genesis.genesis_validators_root, bootstrap);
+  client.proveRules(JSON.stringify(await fetchData(`${RULES_PREFIX}/${root}`)));
+  client.renewTrust(Date.now());
+  const [genesisTime = Number(genesis.genesis_time), slotMs = Number(spec.SLOT_DURATION_MS)] =
+    client.getProvenClock() ?? [];
+  const readSlot = () =>
+    BigInt(Math.max(0, Math.floor((Date.now() - genesisTime * 1000) / slotMs)));
   if (client.signatureScheme === "stand-in") {
     showText("scheme", "This network uses stand-in signatures, so anyone can forge its headers.");
   }
@@ -170,6 +175,12 @@ async function followHead(root) {
     } catch (error) {
       updateProblem = await throwForgery(client, BigInt(update.signature_slot), error);
     }
+
+    // An upgrade can have changed the trust period.
+    const unprovenRoot = client.getUnprovenRulesRoot();
+    const proof = unprovenRoot && (await requestJson(`${RULES_PREFIX}/${unprovenRoot}`)).body?.data;
+    if (proof) client.proveRules(JSON.stringify(proof));
+    client.renewTrust(Date.now());
 
     const [head, finalized] = [client.getOptimisticHeader(), client.getFinalizedHeader()];
     showText("head", `Slot ${head.slot}, root ${head.root}`);

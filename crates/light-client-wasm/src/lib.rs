@@ -70,7 +70,7 @@ impl LightClient {
             format_version: NETWORK_FORMAT_VERSION,
             signature_scheme,
             genesis_validators_root: genesis_validators_root.parse()?,
-            // The caller has the clock, and no check reads the rest.
+            // `prove_rules` supplies the clock, and no check reads the rest.
             genesis_time: 0,
             slot_duration_ms: 0,
             genesis_block_root: Root::ZERO,
@@ -85,6 +85,30 @@ impl LightClient {
     #[wasm_bindgen(getter, js_name = signatureScheme)]
     pub fn get_signature_scheme(&self) -> String {
         self.signature_scheme.to_string()
+    }
+
+    /// Returns the root whose proof `proveRules` needs: the trusted one, and then one in each period.
+    #[wasm_bindgen(js_name = getUnprovenRulesRoot)]
+    pub fn get_unproven_rules_root(&self) -> Option<String> {
+        self.follower.find_unproven_rules().map(|root| root.to_string())
+    }
+
+    #[wasm_bindgen(js_name = proveRules)]
+    pub fn prove_rules(&mut self, proof: &str) -> Result<(), JsError> {
+        Ok(self.follower.prove_rules(&from_str(proof)?)?)
+    }
+
+    /// Returns the genesis time in seconds and the slot duration in milliseconds, if the chain commits to them.
+    #[wasm_bindgen(js_name = getProvenClock)]
+    pub fn get_proven_clock(&self) -> Option<Vec<f64>> {
+        let summary = self.follower.get_rules_summary().filter(|it| it.slot_duration_ms != 0)?;
+        Some(vec![summary.genesis_time as f64, summary.slot_duration_ms.into()])
+    }
+
+    /// Throws beyond the trust period. Call it with `Date.now()` before and after each round of updates.
+    #[wasm_bindgen(js_name = renewTrust)]
+    pub fn renew_trust(&mut self, time_ms: f64) -> Result<(), JsError> {
+        Ok(self.follower.renew_trust(std::time::Duration::from_millis(time_ms as u64))?)
     }
 
     #[wasm_bindgen(js_name = getFinalizedHeader)]

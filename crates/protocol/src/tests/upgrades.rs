@@ -4,13 +4,13 @@ use std::sync::LazyLock;
 
 use cassowary_state::GenesisOptions;
 use cassowary_types::{
-    NetworkConfig, PayloadHeader, RulesProof, Schedule, SignedRules, TrustExpired, Upgrade,
-    get_start_slot,
+    NetworkConfig, PayloadHeader, ProposerSlashing, RulesProof, Schedule, SignedRules,
+    TrustExpired, Upgrade, get_start_slot,
 };
 
 use super::*;
 use crate::chain::ImportOutcome;
-use crate::{Chain, Readiness, StartOptions, WaitReason};
+use crate::{Admission, Chain, Readiness, StartOptions, WaitReason};
 
 const UPGRADE_SLOT: Slot = 8192;
 const MAX_PAYLOAD_BYTES: usize = 2000;
@@ -207,4 +207,33 @@ fn trust_expires_only_while_the_node_is_not_current() {
     let now = config.get_slot_start(pause_slot + get_start_slot(TRUST_PERIOD_EPOCHS));
     let result = node.handle_event(NetworkEvent::PeerConnected(get_peer(0)), now);
     assert!(matches!(result, Err(ProtocolError::TrustExpired(_))), "{result:?}");
+}
+
+#[test]
+fn evidence_crosses_an_upgrade_and_bans_nobody_before_it() {
+    let (mut old, mut new) = (create_builder(false), create_builder(true));
+    let early_slashing = new.build_proposer_slashing(3);
+    let config = new.get_config().clone();
+    let disk = create_disk(&config, &[]);
+    let mut node = open_node(&config, &disk, UPGRADE_SLOT - 1, 0).unwrap();
+    let submit = |node: &mut Node, slashing: &ProposerSlashing, slot| {
+        let body = slashing.as_ssz_bytes().into();
+        node.submit(Topic::ProposerSlashing, body, config.get_slot_start(slot)).unwrap()
+    };
+    // A validator signs for a future slot, in the domain of either schedule.
+    let [_, new_blocks] =
+        [&mut old, &mut new].map(|it| build_blocks(it, [UPGRADE_SLOT].into_iter()));
+    for builder in [&old, &new] {
+        let slashing = builder.build_proposer_slashing(4);
+        assert_eq!(submit(&mut node, &slashing, UPGRADE_SLOT - 1), Admission::Ignored);
+    }
+    import_blocks(node.get_chain_mut(), &new_blocks);
+    let proposer_slashings = vec![early_slashing, new.build_proposer_slashing(4)];
+    for slashing in &proposer_slashings {
+        assert_eq!(submit(&mut node, slashing, UPGRADE_SLOT), Admission::Accepted);
+    }
+    let built =
+        new.build_block(&BlockOptions { proposer_slashings, ..Default::default() }).unwrap();
+    import_blocks(node.get_chain_mut(), [&built]);
+    assert!([3, 4].iter().all(|index| !built.state.is_slashable(*index)));
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use cassowary_state::BeaconState;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    AttesterSlashing, Decode, Encode, IndexedAttestation, ProposerSlashing, Root,
-    SignedBeaconBlockHeader, TreeHash,
+    AttesterSlashing, Decode, Encode, Epoch, IndexedAttestation, ProposerSlashing, Root,
+    SignedBeaconBlockHeader, TreeHash, get_epoch,
 };
 
 use super::Pools;
@@ -19,6 +19,8 @@ pub trait Slashing: Decode + Encode {
     fn get_offenders(&self) -> Vec<u64>;
     /// Returns the highest validator index whose key the evidence needs.
     fn get_max_index(&self) -> Option<u64>;
+    /// Returns the latest epoch whose domain the evidence uses.
+    fn get_epoch(&self) -> Epoch;
     /// Checks everything that does not depend on a state.
     fn is_valid(&self, chain: &Chain) -> bool;
 }
@@ -30,6 +32,10 @@ impl Slashing for ProposerSlashing {
 
     fn get_max_index(&self) -> Option<u64> {
         Some(self.signed_header_1.message.proposer_index)
+    }
+
+    fn get_epoch(&self) -> Epoch {
+        get_epoch(self.signed_header_1.message.slot)
     }
 
     fn is_valid(&self, chain: &Chain) -> bool {
@@ -58,6 +64,10 @@ impl Slashing for AttesterSlashing {
     fn get_max_index(&self) -> Option<u64> {
         let votes = [&self.attestation_1, &self.attestation_2];
         votes.into_iter().filter_map(|vote| vote.attesting_indices.last().copied()).max()
+    }
+
+    fn get_epoch(&self) -> Epoch {
+        self.attestation_1.data.target.epoch.max(self.attestation_2.data.target.epoch)
     }
 
     fn is_valid(&self, chain: &Chain) -> bool {
@@ -138,6 +148,10 @@ impl<T: Slashing> SlashingPool<T> {
         ignore_unless(offenders.iter().any(|index| self.needs_evidence(chain, *index)))?;
         let find_key = |index| chain.get_registry().get_validator_key(index);
         ignore_unless(slashing.get_max_index().and_then(find_key).is_some())?;
+        // Beyond an upgrade that is still ahead, neither a block nor a peer without it would verify the evidence.
+        let newest_epoch = get_epoch(chain.iter_blocks(0).next_back().map_or(0, |(slot, _)| slot));
+        let next_upgrade = chain.get_config().schedule.get_next_upgrade(newest_epoch);
+        ignore_unless(next_upgrade.is_none_or(|upgrade| slashing.get_epoch() < upgrade.epoch))?;
         check_limit(self.has_capacity(chain), "pending_slashings")?;
         reject_unless(slashing.is_valid(chain), "the slashing's evidence is invalid")?;
         self.offenders.extend(&offenders);
