@@ -56,6 +56,10 @@ pub struct Arguments {
     /// --state-dir has, or the genesis block].
     #[arg(long, value_name = "ROOT", value_parser = parse_root, requires = "payloads")]
     trusted_root: Option<Root>,
+    /// Proves finality from a root that is older than the trust period, although withdrawn validators
+    /// can forge the chain.
+    #[arg(long, requires = "payloads")]
+    accept_old_checkpoint: bool,
     /// The most that one bid pays. The highest bid wins. With --payloads it is at least 10^6, and
     /// each bid is up to 10^6 lower [default: below 2 x 10^6].
     #[arg(long, value_name = "GWEI")]
@@ -84,6 +88,7 @@ struct Policy {
     base: LogNormalPolicy,
     bid_value: Option<Gwei>,
     max_spend: Option<Gwei>,
+    accepts_old_checkpoint: bool,
 }
 
 impl BuilderPolicy for Policy {
@@ -94,6 +99,10 @@ impl BuilderPolicy for Policy {
 
     fn get_max_spend(&self) -> Option<Gwei> {
         self.max_spend
+    }
+
+    fn accepts_old_checkpoint(&self) -> bool {
+        self.accepts_old_checkpoint
     }
 }
 
@@ -132,7 +141,12 @@ async fn build_payloads(arguments: Arguments) -> anyhow::Result<Option<Publicati
     // A publisher's nonce varies its bids over the same range as the generated values.
     let default_value = arguments.payloads.is_some().then_some(2 * MIN_PUBLISHER_BID_VALUE - 1);
     let bid_value = arguments.bid_value.or(default_value);
-    let policy = Policy { base, bid_value, max_spend: arguments.max_spend };
+    let policy = Policy {
+        base,
+        bid_value,
+        max_spend: arguments.max_spend,
+        accepts_old_checkpoint: arguments.accept_old_checkpoint,
+    };
     let Some(path) = arguments.payloads else {
         tokio::select! {
             result = wait_for_shutdown_signal() => return Ok(result.map(|()| None)?),

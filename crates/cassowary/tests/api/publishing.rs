@@ -12,7 +12,8 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
-use cassowary_node::builder::BuilderKey;
+use cassowary_api::schema::BidParent;
+use cassowary_node::builder::{BuilderKey, PayloadSigner};
 use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisOptions, complete_block, derive_builder_secret_key,
 };
@@ -61,7 +62,10 @@ struct TestNetwork {
 
 impl TestNetwork {
     async fn start(slot_duration_ms: u64) -> Self {
-        let mut chain = create_chain(SEED, slot_duration_ms, 1);
+        Self::with_chain(create_chain(SEED, slot_duration_ms, 1)).await
+    }
+
+    async fn with_chain(mut chain: ChainBuilder) -> Self {
         let mut node = TestNode::start(chain.get_config(), chain.get_anchor(), true).await;
         node.extend_chain(&mut chain, [1]);
         let directory = tempfile::tempdir().unwrap();
@@ -381,6 +385,61 @@ async fn packed_input_survives_a_restart_and_the_light_client_restores_it() {
     let paths = Vec::from_iter(directory.read_dir().unwrap().map(|entry| entry.unwrap().path()));
     assert!(paths.len() == 1 && paths[0].extension().is_none(), "{paths:?}");
     assert!(std::fs::read(&paths[0]).unwrap() == std::fs::read(network.get_path("input")).unwrap());
+}
+
+/// Starts a network at chain version 2, whose genesis is `age_seconds` old.
+async fn start_paid_network(age_seconds: u64) -> TestNetwork {
+    TestNetwork::with_chain(ChainBuilder::with_options(&GenesisOptions {
+        seed: SEED,
+        genesis_time: read_system_time().as_secs() - age_seconds,
+        slot_duration_ms: SLOT_MS,
+        parameters: Some(Default::default()),
+        ..GenesisOptions::default()
+    }))
+    .await
+}
+
+#[tokio::test]
+async fn publisher_signs_nothing_without_a_usable_trusted_root() {
+    let mut network = start_paid_network(10_000_000).await;
+    let unknown_root = format!("--trusted-root={}", Root::repeat_byte(1));
+    for (options, cause) in
+        [(&[][..], "--accept-old-checkpoint"), (&[unknown_root], "no bootstrap")]
+    {
+        let mut command = network.create_command(&[network.get_url()], &["a"]);
+        let status = tokio::time::timeout(RUN_TIMEOUT, command.args(options).status());
+        assert_eq!(status.await.unwrap().unwrap().code(), Some(1));
+        assert!(network.read_log().contains(cause), "{}", network.read_log());
+        assert!(
+            network.read_progress().is_empty() || network.read_progress().contains("\"bids\":{}")
+        );
+    }
+    let mut command = network.create_command(&[network.get_url()], &["a"]);
+    let _builder = command.arg("--accept-old-checkpoint").spawn().unwrap();
+    network.serve_until_found(|it| it.node.bids.first().copied()).await;
+}
+
+#[tokio::test]
+async fn balance_is_spent_once_and_then_the_publisher_says_that_it_is_insolvent() {
+    let mut network = start_paid_network(1).await;
+    let balance = network.chain.get_state().get_max_bid_value(BUILDER_INDEX).unwrap();
+    let mut command = network.create_command(&[network.get_url()], &["a", "b", "c"]);
+    let _builder = command.arg(format!("--bid-value={}", balance / 3 * 2)).spawn().unwrap();
+    network.run_until(|network| network.included.len() == 2).await;
+    let end_slot = network.read_slot() + 20;
+    network.run_until(|network| network.read_slot() > end_slot).await;
+    assert!(network.included.len() == 2 && network.read_log().contains("insolvent"));
+
+    let key = BuilderKey::load(&network.get_path("key.json"), &network.node.config).unwrap();
+    let signer = PayloadSigner { config: network.node.config.clone(), key };
+    let parent = BidParent {
+        parent_block_root: network.chain.get_head_root(),
+        parent_payload_hash: network.chain.get_state().get_latest_bid().payload_hash,
+    };
+    let bid =
+        signer.sign_bid(network.read_slot() + 1, parent, BUILDER_INDEX, 1_000_000, "c".into());
+    let error = network.node.client.submit_bid(&bid.unwrap()).await.unwrap_err().to_string();
+    assert!(error.contains("400: the bid is not covered"), "{error}");
 }
 
 #[tokio::test]

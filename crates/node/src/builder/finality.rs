@@ -5,7 +5,7 @@ use std::time::Duration;
 use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
 use cassowary_light_client::{BootstrapError, Follower};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{NetworkConfig, TreeHash, read_system_time};
+use cassowary_types::{NetworkConfig, Root, Rules, read_system_time};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -26,6 +26,8 @@ enum ProofError {
          --trusted-root"
     )]
     NoBootstrap(ClientError),
+    #[error("no proof of the trusted root's rules ({0}); a node of release 0.5.3 has none")]
+    NoRules(ClientError),
     #[error(
         "the newest finalized block that a majority of the sync committee attests is {0} slots old"
     )]
@@ -46,6 +48,9 @@ pub(super) struct FinalityProver<'a> {
     nodes: &'a [ApiClient],
     /// The follower with the newest finality that any node has proven.
     follower: Mutex<Option<Follower>>,
+    rules: Mutex<Option<Rules>>,
+    /// By node, whether its last answer about the trusted root was a lasting refusal.
+    refusals: Mutex<Vec<bool>>,
     /// What each node has last reported, by its index.
     genesis_times: Mutex<Vec<Option<u64>>>,
 }
@@ -57,7 +62,8 @@ impl<'a> FinalityProver<'a> {
         nodes: &'a [ApiClient],
     ) -> Self {
         let genesis_times = vec![None; nodes.len()].into();
-        Self { config, trusted_roots, nodes, follower: Mutex::default(), genesis_times }
+        let ((follower, rules), refusals) = (Default::default(), vec![false; nodes.len()].into());
+        Self { config, trusted_roots, nodes, follower, rules, refusals, genesis_times }
     }
 
     /// Asks one node once a slot, until the builder has to stop.
@@ -69,18 +75,34 @@ impl<'a> FinalityProver<'a> {
         let node = &self.nodes[node_index].clone().with_progress_timeout(PROGRESS_TIMEOUT);
         let mut failure_count = 0;
         loop {
-            let next_round_time = Instant::now() + self.config.get_slot_duration();
+            let start_time = Instant::now();
             match self.follow_chain(node_index, node, &sender).await {
                 Ok(()) => failure_count = 0,
+                Err(ProofError::Follow(FollowError::Expired(error))) => {
+                    return PublishError::TrustedRoot(error.to_string());
+                }
                 Err(error) => {
+                    if self.record_refusal(node_index, &error) {
+                        return PublishError::TrustedRoot(error.to_string());
+                    }
                     if failure_count % SLOTS_PER_EPOCH == TOLERATED_FAILURE_COUNT {
                         tracing::warn!(node = node.get_url(), %error, "cannot prove finality");
                     }
                     failure_count += 1;
                 }
             }
-            tokio::time::sleep_until(next_round_time).await;
+            tokio::time::sleep_until(start_time + self.config.get_slot_duration()).await;
         }
+    }
+
+    /// Returns whether no node will ever supply the start of the proof.
+    fn record_refusal(&self, node_index: usize, error: &ProofError) -> bool {
+        let mut refusals = self.refusals.lock();
+        refusals[node_index] = matches!(
+            error,
+            ProofError::NoBootstrap(cause) | ProofError::NoRules(cause) if !cause.is_transient()
+        );
+        !refusals.contains(&false)
     }
 
     /// Excludes a node of another launch of the same genesis state, which no signature tells apart.
@@ -92,19 +114,49 @@ impl<'a> FinalityProver<'a> {
         is_usable.then_some(()).ok_or(ProofError::GenesisTime { actual, expected })
     }
 
-    /// Starts from the newest trusted root of which `node` has the bootstrap.
+    /// Returns a follower of `root`, unless that is older than the trust period.
+    async fn bootstrap_follower(
+        &self,
+        node: &ApiClient,
+        root: Root,
+    ) -> Result<Follower, ProofError> {
+        let bootstrap = node.get_bootstrap(root).await.map_err(ProofError::NoBootstrap)?;
+        let mut follower = Follower::new(self.config.clone(), root, bootstrap)?;
+        node.prove_rules(&mut follower).await.map_err(ProofError::NoRules)?;
+        if self.trusted_roots.accepts_old_checkpoint {
+            follower.accept_old_checkpoint(read_system_time());
+        }
+        follower.renew_trust(read_system_time()).map_err(FollowError::Expired)?;
+        Ok(follower.with_majority_finality())
+    }
+
+    /// Another node can have the newest root, so only its error counts.
     async fn create_follower(&self, node: &ApiClient) -> Result<Follower, ProofError> {
-        let mut roots = self.trusted_roots.candidates.iter().copied().peekable();
-        loop {
-            let root = roots.next().unwrap_or(self.config.genesis_block_root);
-            match node.get_bootstrap(root).await {
-                Ok(bootstrap) => {
-                    let follower = Follower::new(self.config.clone(), root, bootstrap)?;
-                    return Ok(follower.with_majority_finality());
-                }
-                Err(error) if roots.peek().is_none() => return Err(ProofError::NoBootstrap(error)),
-                Err(_) => {}
+        let TrustedRoots { stored_root, given_root, .. } = *self.trusted_roots;
+        match self.bootstrap_follower(node, stored_root.unwrap_or(given_root)).await {
+            Err(error @ ProofError::NoBootstrap(_)) if stored_root.is_some() => {
+                self.bootstrap_follower(node, given_root).await.map_err(|_| error)
             }
+            result => result,
+        }
+    }
+
+    /// Gives the machine the rules of the follower's finalized header, if they are those of `node`.
+    async fn share_rules(
+        &self,
+        follower: &Follower,
+        node: &ApiClient,
+        sender: &mpsc::Sender<Event>,
+    ) {
+        let Some(summary) = follower.get_rules_summary() else { return };
+        if summary.version == 0 || self.rules.lock().is_some_and(|rules| summary.matches(&rules)) {
+            return;
+        }
+        if let Some(rules) =
+            node.get_rules().await.ok().map(|it| it.rules).filter(|it| summary.matches(it))
+        {
+            *self.rules.lock() = Some(rules);
+            _ = sender.send(Event::RulesProven(rules)).await;
         }
     }
 
@@ -118,14 +170,22 @@ impl<'a> FinalityProver<'a> {
         let shared_follower = self.follower.lock().clone();
         let mut follower = match shared_follower {
             Some(follower) => follower,
-            None => self.create_follower(node).await?,
+            None => {
+                let follower = self.create_follower(node).await?;
+                self.share_rules(&follower, node, sender).await;
+                self.share_follower(&follower, sender).await;
+                follower
+            }
         };
         loop {
             let current_slot = self.config.get_slot_at(read_system_time());
             let clock =
                 FollowClock { current_slot, max_signature_slot: current_slot + SLOTS_PER_EPOCH };
             let result = node.advance_follower(&mut follower, clock, |_| {}).await;
-            self.share_follower(&follower, sender).await;
+            if !matches!(result, Err(FollowError::Expired(_))) {
+                self.share_follower(&follower, sender).await;
+                self.share_rules(&follower, node, sender).await;
+            }
             if !result? {
                 let age = current_slot.saturating_sub(follower.get_finalized_header().slot);
                 return (age <= MAX_FINALIZED_AGE_SLOTS)
@@ -146,8 +206,7 @@ impl<'a> FinalityProver<'a> {
         };
         if earlier_header != Some(header) {
             let roots = self.trusted_roots.clone();
-            if let Err(error) = run_blocking(move || roots.save_root(header.tree_hash_root())).await
-            {
+            if let Err(error) = run_blocking(move || roots.save_root(&header)).await {
                 tracing::warn!(%error, "cannot store the newest trusted root");
             }
             // The receiver outlives this future.

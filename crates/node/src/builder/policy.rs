@@ -91,6 +91,11 @@ pub trait BuilderPolicy: Send + Sync + 'static {
         None
     }
 
+    /// Returns whether a publisher proves finality from a root that is older than the trust period.
+    fn accepts_old_checkpoint(&self) -> bool {
+        false
+    }
+
     /// Called once per block with this builder's bid, and again after a restart.
     fn observe_decision(&self, _decision: RevealDecision) {}
 }

@@ -60,6 +60,8 @@ pub enum PublishError {
          its start"
     )]
     ChangedInput { path: PathBuf, offered_count: u64 },
+    #[error("cannot prove finality: {0}")]
+    TrustedRoot(String),
     #[error(transparent)]
     Stopped(#[from] StopReason),
 }
@@ -250,7 +252,12 @@ async fn publish_input(
         offered_sender.send_replace(progress.offered_count);
         Ok(())
     });
-    let trusted_roots = Some(TrustedRoots::load(&state_directory, trusted_root, config));
+    let trusted_roots = Some(TrustedRoots::load(
+        &state_directory,
+        trusted_root,
+        policy.accepts_old_checkpoint(),
+        config,
+    ));
     let driver =
         Driver { signer: signer.into(), policy, source: spool.clone(), nodes, trusted_roots };
     let published_input = PublishedInput { progress, random_number: rand::random() };

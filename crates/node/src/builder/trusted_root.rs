@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use cassowary_types::Root;
+use cassowary_types::{BeaconBlockHeader, NetworkConfig, Root, Slot, TreeHash};
 use serde::{Deserialize, Serialize};
 
 use crate::state_file::{read_state_file, write_state_file};
@@ -12,21 +12,24 @@ use crate::state_file::{read_state_file, write_state_file};
 const FILE_NAME: &str = "trusted-root";
 const FORMAT_VERSION: u32 = 1;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct StoredRoot {
     /// The operator's root or the genesis block's, from which `finalized_root` was proven.
     trusted_root: Root,
     finalized_root: Root,
+    finalized_slot: Slot,
     genesis_time: u64,
 }
 
 #[derive(Clone)]
 pub(super) struct TrustedRoots {
     path: PathBuf,
-    given_root: Root,
     genesis_time: u64,
-    /// The newest first. A node can lack the bootstrap of either.
-    pub candidates: Vec<Root>,
+    stored_slot: Slot,
+    pub stored_root: Option<Root>,
+    /// The operator's root, or the genesis block's.
+    pub given_root: Root,
+    pub accepts_old_checkpoint: bool,
 }
 
 impl TrustedRoots {
@@ -34,7 +37,8 @@ impl TrustedRoots {
     pub fn load(
         directory: &Path,
         given_root: Option<Root>,
-        config: &cassowary_types::NetworkConfig,
+        accepts_old_checkpoint: bool,
+        config: &NetworkConfig,
     ) -> Self {
         let (path, genesis_time) = (directory.join(FILE_NAME), config.genesis_time);
         let stored = read_state_file::<StoredRoot>(&path, FORMAT_VERSION).unwrap_or_else(|error| {
@@ -45,17 +49,28 @@ impl TrustedRoots {
             stored.genesis_time == genesis_time
                 && given_root.is_none_or(|root| root == stored.trusted_root)
         });
-        let given_root = (given_root.or(stored.as_ref().map(|stored| stored.trusted_root)))
-            .unwrap_or(config.genesis_block_root);
-        let candidates =
-            stored.map(|it| it.finalized_root).into_iter().chain([given_root]).collect();
-        Self { path, given_root, genesis_time, candidates }
+        Self {
+            path,
+            genesis_time,
+            stored_slot: stored.map_or(0, |it| it.finalized_slot),
+            stored_root: stored.map(|it| it.finalized_root),
+            given_root: (given_root.or(stored.map(|it| it.trusted_root)))
+                .unwrap_or(config.genesis_block_root),
+            accepts_old_checkpoint,
+        }
     }
 
-    /// It blocks.
-    pub fn save_root(&self, finalized_root: Root) -> io::Result<()> {
-        let (trusted_root, genesis_time) = (self.given_root, self.genesis_time);
-        let stored = StoredRoot { trusted_root, finalized_root, genesis_time };
+    /// Stores the root of the finalized `header`, if that is newer than the one of the start. It blocks.
+    pub fn save_root(&self, header: &BeaconBlockHeader) -> io::Result<()> {
+        if header.slot <= self.stored_slot {
+            return Ok(());
+        }
+        let stored = StoredRoot {
+            trusted_root: self.given_root,
+            finalized_root: header.tree_hash_root(),
+            finalized_slot: header.slot,
+            genesis_time: self.genesis_time,
+        };
         write_state_file(&self.path, FORMAT_VERSION, &stored)
     }
 }

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use cassowary_api::BlockId;
 use cassowary_api::schema::BidParent;
-use cassowary_types::constants::MAX_PAYLOAD_BYTES;
-use cassowary_types::{ExecutionPayloadBid, Gwei, SignedExecutionPayloadBid, Slot};
+use cassowary_types::{
+    ExecutionPayloadBid, Gwei, Rules, SignedExecutionPayloadBid, Slot, get_epoch,
+};
 
 use super::branches::{BranchWalk, get_bid_parent};
 use super::report::Warning;
@@ -118,10 +119,13 @@ impl BuilderMachine {
         }
     }
 
-    /// A node that lies about its terms changes only the bids that it gets.
-    pub(super) fn get_max_payload_bytes(&self, node: usize) -> usize {
+    /// A bid for a larger payload would be paid and never included, so proven rules cap a node's claim.
+    /// The claim covers an upgrade that the builder's schedule lacks.
+    pub(super) fn get_max_payload_bytes(&self, node: usize, slot: Slot) -> usize {
+        let rules = self.rules.unwrap_or(Rules::VERSION_1);
+        let rules = self.get_config().schedule.advance_rules(rules, get_epoch(slot));
         let limit = self.nodes[node].terms.map_or(u64::MAX, |terms| terms.max_payload_bytes);
-        limit.min(MAX_PAYLOAD_BYTES as u64) as usize
+        limit.min(rules.parameters.max_payload_bytes) as usize
     }
 
     pub(super) fn find_builder_index(&self, node: usize) -> Option<u64> {
@@ -168,7 +172,7 @@ impl BuilderMachine {
         if position.item_count >= max_end
             || !self.is_slot_open(slot)
             || self.slots.get(&slot).is_some_and(is_covered)
-            || !self.ledger.has_durable_nonce()
+            || !self.ledger.may_bid()
         {
             return;
         }
@@ -178,7 +182,7 @@ impl BuilderMachine {
             return self.warn_once_per_epoch(node, Warning::SlowDisk { save_duration });
         }
         let Some((builder_index, value)) = self.select_bid(node, slot, position) else { return };
-        let max_bytes = self.get_max_payload_bytes(node);
+        let max_bytes = self.get_max_payload_bytes(node, slot);
         let request =
             ContentRequest { slot, parent, start: position.item_count, max_end, max_bytes };
         let job = Job::SignBid { request, builder_index, value };

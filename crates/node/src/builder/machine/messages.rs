@@ -7,7 +7,7 @@ use cassowary_api::BlockId;
 use cassowary_api::schema::{BidParent, BuilderTerms};
 use cassowary_light_client::HistoryRecord;
 use cassowary_types::{
-    BeaconBlock, BeaconBlockHeader, Gwei, Root, SealKey, SignedExecutionPayloadBid, Slot,
+    BeaconBlock, BeaconBlockHeader, Gwei, Root, Rules, SealKey, SignedExecutionPayloadBid, Slot,
     Timestamp, TreeHash,
 };
 
@@ -96,8 +96,11 @@ pub enum Event {
         builder_index: u64,
     },
     InputChanged(InputStatus),
-    /// A light client has proven this header final. The machine believes nothing else.
+    /// A light client has proven this header final. The machine believes nothing else, and a publisher
+    /// bids only after the first, which can be that of the trusted root.
     Finalized(BeaconBlockHeader),
+    /// The rules of a finalized header.
+    RulesProven(Rules),
 }
 
 /// How much of the input the source has.

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use cassowary_api::schema::{BidParent, BuilderTerms};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{NetworkConfig, Root, Slot, Timestamp};
+use cassowary_types::{NetworkConfig, Root, Rules, Slot, Timestamp};
 pub use messages::{Action, BlockSummary, Event, InputStatus, Request, Response, StopReason, Time};
 
 use self::bidding::{Offer, Round};
@@ -148,6 +148,7 @@ pub struct BuilderMachine {
     ledger: Ledger,
     /// `None` if the source has a content for every slot.
     input: Option<InputStatus>,
+    rules: Option<Rules>,
     outbox: Outbox,
     report: Report,
     time: Time,
@@ -169,6 +170,7 @@ impl BuilderMachine {
             slots: BTreeMap::new(),
             input: input.is_some().then(InputStatus::default),
             ledger: Ledger::new(input, policy.get_max_spend().is_some()),
+            rules: None,
             outbox: Outbox::default(),
             report: Report::default(),
             time: Time::default(),
@@ -204,6 +206,7 @@ impl BuilderMachine {
             }
             Event::InputChanged(status) => self.input = self.input.map(|_| status),
             Event::Finalized(header) => self.ledger.set_finalized_header(header),
+            Event::RulesProven(rules) => self.rules = Some(rules),
         }
     }
 

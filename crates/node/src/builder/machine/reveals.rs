@@ -171,7 +171,7 @@ impl BuilderMachine {
         let max_bytes = match offered_request {
             Some(request) => request.max_bytes,
             None if self.input.is_some() => MAX_PAYLOAD_BYTES,
-            None => self.get_max_payload_bytes(node),
+            None => self.get_max_payload_bytes(node, bid.slot),
         };
         let request = ContentRequest {
             slot: bid.slot,

@@ -68,8 +68,9 @@ impl Ledger {
             || save_number + u64::from(self.save_start_time.is_some()) <= self.save_number
     }
 
-    pub fn has_durable_nonce(&self) -> bool {
-        self.is_durable(1)
+    /// A publisher's bids need a nonce that a later process finds, and a root to prove their finality from.
+    pub fn may_bid(&self) -> bool {
+        self.nonce.is_none() || (self.is_durable(1) && self.finalized_block.is_some())
     }
 
     pub fn is_saved(&self) -> bool {

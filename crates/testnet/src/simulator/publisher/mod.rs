@@ -251,6 +251,7 @@ impl Publisher {
         let status = process.spool.get_status();
         let has_ended = status.item_count == self.items.len() as u64;
         let mut events = vec![MachineEvent::InputChanged(InputStatus { has_ended, ..status })];
+        events.push(MachineEvent::Finalized(world.fixture.genesis.block.message.compute_header()));
         self.collect_announcements(hosts, world, &mut events);
         self.run_machine(events, world)
     }

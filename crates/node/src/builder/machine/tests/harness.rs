@@ -126,7 +126,10 @@ impl Harness {
         let names = vec![String::new(); self.servers.len()];
         self.machine = BuilderMachine::new(signer, policy, names, Some(input));
         let events = (0..self.servers.len()).map(|node| Event::StreamOpened { node });
-        let events = events.chain([Event::InputChanged(self.spool.get_status())]);
+        let events = events.chain([
+            Event::InputChanged(self.spool.get_status()),
+            Event::Finalized(Default::default()),
+        ]);
         self.events = events.map(|event| (self.now, event)).collect();
     }
 

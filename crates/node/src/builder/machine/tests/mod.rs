@@ -5,6 +5,7 @@ mod harness;
 use std::time::Duration;
 
 use cassowary_api::schema::BuilderFunds;
+use cassowary_types::{Parameters, Rules};
 
 use self::harness::Server::*;
 use self::harness::{BID_VALUE, Harness, SLOT, Server};
@@ -144,6 +145,16 @@ fn bids_need_a_registration_and_stay_within_the_balance() {
     let [bid] = harness.bids[..] else { panic!("{:?}", harness.bids) };
     assert_eq!((bid.message.slot, bid.message.builder_index), (3, 3));
     assert!((BID_VALUE / 2 - 1_000_000..=BID_VALUE / 2).contains(&bid.message.value));
+}
+
+#[test]
+fn proven_payload_limit_caps_that_of_a_node() {
+    let mut harness = Harness::new(&[Honest], Layout::Packed { stream_id: 0 }, None);
+    let parameters = Parameters { max_payload_bytes: 2100, ..Parameters::default() };
+    harness.machine.rules = Some(Rules::create_genesis(parameters));
+    harness.push_items(9, 1000);
+    harness.run_until(1.0);
+    assert_eq!(harness.machine.get_progress().offered_count, 2);
 }
 
 #[test]
