@@ -2,14 +2,15 @@
 
 An independent test of the clients found it, in 11 of 24 kills. The slot stayed empty, and the payload was offered again.
 
-**Cause.** The bid left while its record was still being written. A restart reveals only recorded bids, since an equal bid can be another process's.
+**Cause.** A restart revealed only recorded bids, since an equal bid could be another process's. A bid names a parent that is known only shortly
+before its slot, so on a slow disk it was either late or not recorded. Waiting for the record for a sixth of a slot fixed it only for fast disks.
 
-**Fix.** A bid waits for its record, for at most half of the time until its slot. Without that limit, a disk that is in time for every reveal could be late for every bid.
+**Fix.** A process stores its [nonce](F107-one-key-two-state-directories.md) before its first bid, and no bid waits for the disk. A later process that finds a block with
+its key's signature and an earlier nonce computes the branch's position, rebuilds the payload, compares its hash, and records the bid before it reveals.
+It does not adopt a bid once it has recorded one for a later slot, which assumed that this payload is not included.
 
-**Test.** `bid_waits_for_its_record_until_the_deadline` in `crates/node/src/builder/tests.rs`.
+A packed payload has as many items as the earlier process had read, so each end is tried. `PayloadHasher` makes that one pass over the bytes.
 
-**Rerun** on processes: all winning bids of 12 kills were revealed.
+**Exception.** With `--max-spend`, a bid waits for its record without a limit, since a bid that wins is paid even if no process sees it. A slow disk then loses slots, and no crash leaves one empty.
 
-**Cost.** Each bid is later by one synced write. If that takes over a sixth of a slot, a crash can still leave one slot empty.
-
-**Open** for such a disk: `bid_waits_for_its_record_on_a_slow_disk` is expected to fail. A bid names a parent that is known only shortly before its slot, so it is either late or not recorded. The payload is offered again.
+**Tests.** `bid_whose_record_a_crash_has_lost_is_revealed_and_counted` in `crates/node/src/builder/machine/tests`, and the simulator's `publishing` family, which counts `recovered_bids`.

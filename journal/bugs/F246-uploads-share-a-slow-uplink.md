@@ -10,7 +10,7 @@ so a payload that wins again goes to all nodes.
 
 **What failed.** Cancelling all uploads but one freed nothing, since a cancelled request still sends its body. Without the pause, the next payload was late too.
 
-**Tests.** `slow_uploads_go_to_one_node_until_a_payload_is_not_included` in `crates/cassowary/tests/api/publishing.rs`, and one in `crates/node/src/builder/uplink.rs`.
+**Since replaced** by [uploads in turn](../builder-machine.md#uploads). Its test is `uplink_that_carries_one_copy_in_time_misses_no_reveal` in `crates/node/src/builder/machine/tests`.
 
 **Rerun** on processes, with three and with four nodes: after one missed reveal, all three payloads were included.
 

@@ -7,7 +7,7 @@ An independent test of the fix for [F246](F246-uploads-share-a-slow-uplink.md) c
 **Fix.** An upload that is refused does not count as slow. While uploads are pending, the publisher sends their nodes a small request in each twelfth of a slot. If none answers, it is an outage, and the
 reveal goes on. A congested uplink can drop those requests too, so an outage explains only the first of successive slow reveals.
 
-**Tests.** `large_payload_is_revealed_after_an_outage_of_one_slot` and `outage_that_holds_up_all_requests_is_not_taken_for_a_slow_uplink` in `crates/cassowary/tests/api/publishing.rs`.
+**Since replaced** by [uploads in turn](../builder-machine.md#uploads). No upload is cancelled any more. Its tests are `large_payload_is_revealed_after_an_outage_of_one_slot` and `hanging_upload_is_hedged_through_another_node` in `crates/cassowary/tests/api/publishing.rs`.
 
 **Rerun** on processes: all nodes got the payload, and the publisher won the next slot. The case of F246 still missed one reveal.
 

@@ -6,6 +6,6 @@ An independent test of the clients found it. A `--keep-progress` run ended with 
 
 **Fix.** A bid for a finalized payload is dropped, also when a progress file is read. Its branch conflicts with finality, so it changes no count.
 
-**Test.** `later_bid_for_a_finalized_payload_is_dropped_also_from_an_older_file` in `crates/node/src/builder/publisher.rs`.
+**Test.** `file_of_format_version_1_keeps_its_bids_unless_their_payload_is_finalized` in `crates/node/src/builder/progress.rs`.
 
 **Rerun** on processes: the second run published its lines.

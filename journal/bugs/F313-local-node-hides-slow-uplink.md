@@ -7,6 +7,6 @@ An independent test of the clients found this remainder of [F246](F246-uploads-s
 **Fix.** Overdue uploads count beside a finished one too, and are not retried once a node has the payload. They pause bids and select one node only if the same payload is offered again,
 so a slow spare node costs nothing while payloads are included.
 
-**Tests.** `slow_uploads_beside_a_fast_one_go_to_one_node_after_a_miss` in `crates/cassowary/tests/api/publishing.rs`, and one in `crates/node/src/builder/uplink.rs`.
+**Since replaced** by [uploads in turn](../builder-machine.md#uploads). Its test is `slow_uplink_behind_a_local_node_costs_one_reveal` in `crates/node/src/builder/machine/tests`.
 
 **Rerun** on processes: after one missed reveal, all three payloads were included.

@@ -7,7 +7,6 @@ an hour in the future.
 
 **Fix.** The search ends at the oldest recorded bid, so the accounting reads no clock. `BidSchedule` reads the clock at least once a slot.
 
-**Test.** `rounds_follow_a_clock_that_steps_back` in `crates/node/src/builder/schedule.rs` covers the timer. The queue no longer has a clock
-that a test could step.
+**Test.** `bids_follow_a_clock_that_steps_back` in `crates/node/src/builder/machine/tests`, and the simulator's `publishing` family.
 
 **Rerun** on processes: 10 payloads for 10 lines.

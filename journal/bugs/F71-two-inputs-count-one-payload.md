@@ -8,6 +8,6 @@ Both exited with 0, and the chain had the content once.
 **Fix.** The builder reads the other progress files of its locked directory, and submits no bid that one of them holds. It also refuses a bid
 for a slot that it has settled, with which a clock that steps back could have counted a payload twice.
 
-**Test.** `bid_of_another_input_or_of_a_settled_slot_is_refused` in `crates/node/src/builder/publisher.rs`.
+**Since replaced** by a nonce in every bid; see [F107](F107-one-key-two-state-directories.md).
 
 **Rerun** on processes: the chain has the content twice.

@@ -30,7 +30,7 @@ use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
-use crate::fixture::{SEED, TestNode};
+use crate::fixture::{SEED, TEST_TIMEOUT, TestNode};
 use crate::light_client::{create_client_command, start_server};
 
 const BUILDER_INDEX: u64 = 1;
@@ -407,8 +407,8 @@ async fn publisher_signs_nothing_without_a_usable_trusted_root() {
         [(&[][..], "--accept-old-checkpoint"), (&[unknown_root], "no bootstrap")]
     {
         let mut command = network.create_command(&[network.get_url()], &["a"]);
-        let status = tokio::time::timeout(RUN_TIMEOUT, command.args(options).status());
-        assert_eq!(status.await.unwrap().unwrap().code(), Some(1));
+        let status = tokio::time::timeout(TEST_TIMEOUT, command.args(options).status());
+        assert_eq!(status.await.expect(cause).unwrap().code(), Some(1));
         assert!(network.read_log().contains(cause), "{}", network.read_log());
         assert!(
             network.read_progress().is_empty() || network.read_progress().contains("\"bids\":{}")

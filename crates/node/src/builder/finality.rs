@@ -16,6 +16,8 @@ use super::machine::{Event, TOLERATED_FAILURE_COUNT};
 use super::trusted_root::TrustedRoots;
 
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node cannot tell a wrong root from one that it has not yet verified, and answers 503 to both.
+const MAX_BOOTSTRAP_ROUNDS: u64 = 4 * SLOTS_PER_EPOCH;
 /// Finality is usually 2 to 3 epochs old.
 const MAX_FINALIZED_AGE_SLOTS: u64 = 5 * SLOTS_PER_EPOCH;
 
@@ -82,7 +84,7 @@ impl<'a> FinalityProver<'a> {
                     return PublishError::TrustedRoot(error.to_string());
                 }
                 Err(error) => {
-                    if self.record_refusal(node_index, &error) {
+                    if self.record_refusal(node_index, &error, failure_count) {
                         return PublishError::TrustedRoot(error.to_string());
                     }
                     if failure_count % SLOTS_PER_EPOCH == TOLERATED_FAILURE_COUNT {
@@ -95,13 +97,16 @@ impl<'a> FinalityProver<'a> {
         }
     }
 
-    /// Returns whether no node will ever supply the start of the proof.
-    fn record_refusal(&self, node_index: usize, error: &ProofError) -> bool {
+    /// Returns whether every node refuses the start of the proof. `failure_count` rounds have failed before.
+    fn record_refusal(&self, node_index: usize, error: &ProofError, failure_count: u64) -> bool {
         let mut refusals = self.refusals.lock();
-        refusals[node_index] = matches!(
-            error,
-            ProofError::NoBootstrap(cause) | ProofError::NoRules(cause) if !cause.is_transient()
-        );
+        refusals[node_index] = match error {
+            ProofError::NoBootstrap(ClientError::Status { code: 503, .. }) => {
+                failure_count >= MAX_BOOTSTRAP_ROUNDS
+            }
+            ProofError::NoBootstrap(cause) | ProofError::NoRules(cause) => !cause.is_transient(),
+            _ => false,
+        };
         !refusals.contains(&false)
     }
 
