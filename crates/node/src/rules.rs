@@ -31,7 +31,7 @@ pub(crate) fn adopt_schedule(
     let Some(epoch) = schedule.find_first_difference(Schedule::load(&path)?.get_ids()) else {
         return Ok(());
     };
-    let finalized_epoch = store.get_finalized().max(floor).map_or(0, |it| it.epoch);
+    let finalized_epoch = floor.map_or(0, |it| it.epoch);
     // The finalized block shows which rules the node has followed, whatever the record says.
     if epoch <= finalized_epoch && confirmed_epoch < Some(epoch) {
         return Err(NodeError::ScheduleChange { epoch, finalized_epoch, path });
