@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use cassowary_state::GenesisOptions;
+use cassowary_storage::Disk;
 use cassowary_types::{
     NetworkConfig, PayloadHeader, ProposerSlashing, RulesProof, Schedule, SignedRules,
     TrustExpired, Upgrade, get_start_slot,
@@ -83,9 +84,12 @@ fn poll_slots(node: &mut Node, slots: std::ops::Range<Slot>) -> Result<(), Proto
 #[test]
 fn late_node_drops_only_the_blocks_of_its_old_rules() {
     let (mut old, mut new) = (create_builder(false), create_builder(true));
-    // Too few slots have a block for the branch to justify anything.
-    let old_blocks = build_blocks(&mut old, (UPGRADE_SLOT..UPGRADE_SLOT + 20).step_by(7));
+    // A minority's branch, which is long enough for a start to restore it from a summary, without a replay.
+    let options = BlockOptions { participation: 0.15, ..Default::default() };
+    let block_count = crate::chain::limits::LONG_CHAIN_BLOCK_COUNT + 300;
+    let old_blocks = Vec::from_iter((0..block_count).map(|_| old.build_block(&options).unwrap()));
     let disk = create_disk(old.get_config(), &old_blocks);
+    assert!(disk.list_files().unwrap().iter().any(|name| name.starts_with("summary-")));
     let mut node = open_node(new.get_config(), &disk, UPGRADE_SLOT + 100, 0).unwrap();
     assert_eq!(node.get_chain().get_head().root, new.get_head_root());
     assert!(!old_blocks.iter().any(|it| node.get_chain().get_store().has_block(it.root)));
