@@ -55,6 +55,11 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} lacks history and downloads none." }
+      - alert: CassowaryScheduleDiffers
+        expr: sum without (cause) (cassowary_peers_other_schedule) > cassowary_peers / 2
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "Most peers of {{ $labels.instance }} have another upgrades.toml." }
       - alert: CassowaryMemoryHigh
         expr: process_resident_memory_bytes{job="cassowary"} > 256 * 1024 * 1024
         for: 5m

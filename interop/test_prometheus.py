@@ -94,6 +94,8 @@ def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
         ("cassowary_local_validators_not_signing", 'reason="fence"'): ("0+0", "3+0"),
         ("cassowary_local_votes_total", 'result="included"'): ("0+99", "0+70"),
         ("cassowary_local_votes_total", 'result="missed"'): ("0+1", "0+30"),
+        ("cassowary_peers", ""): ("8+0", "8+0"),
+        ("cassowary_peers_other_schedule", 'cause="node_lacks_upgrade"'): ("1+0", "7+0"),
         ("cassowary_history_complete", ""): ("0+0", "0+0"),
         ("cassowary_history_downloaded_bytes_total", ""): ("0+9", "5+0"),
         ("process_cpu_milliseconds_total", ""): ("0+9", "99-1"),

@@ -55,7 +55,8 @@ fn create_disk(config: &NetworkConfig, blocks: &[BuiltBlock]) -> Arc<MemoryDisk>
 
 fn import_blocks<'a>(chain: &mut Chain, blocks: impl IntoIterator<Item = &'a BuiltBlock>) {
     for built in blocks {
-        let import = chain.import_block(built.block.clone(), built.header.slot, true).unwrap();
+        // A node that syncs stores states on the way.
+        let import = chain.import_block(built.block.clone(), built.header.slot + 64, true).unwrap();
         assert_eq!(import.outcome, ImportOutcome::Imported, "slot {}", built.header.slot);
         assert_eq!(chain.import_payload(&built.envelope).unwrap(), ImportOutcome::Imported);
         chain.update_head().unwrap();
