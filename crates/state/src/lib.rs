@@ -1,4 +1,5 @@
-//! State transition, committees and period summaries. `docs/chain.md` is the specification.
+//! State transition, committees and period summaries. `docs/chain.md` and `docs/ledger.md` are the
+//! specification.
 //!
 //! The crate reads no clock and starts no thread. A [`BeaconState`] is cheap to clone: its columns
 //! are copy-on-write, and so are the keys of its [`Registry`].

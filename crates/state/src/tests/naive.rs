@@ -22,7 +22,7 @@ struct PlainRegistry<ValidatorLimit: Unsigned, BuilderLimit: Unsigned> {
 
 type LedgerList<T> = VariableList<T, U2147483648>;
 
-/// Field 1 of version 2 as `docs/chain.md` defines it.
+/// Field 1 of version 2 as `docs/ledger.md` defines it.
 #[derive(TreeHash)]
 struct PlainLedger {
     account_keys: LedgerList<PublicKey>,

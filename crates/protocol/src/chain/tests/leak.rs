@@ -73,7 +73,7 @@ fn check_heal(voters: [Range<ValidatorIndex>; 2]) {
 
 #[test]
 fn heads_converge_after_a_partition_that_outlasts_the_leak() {
-    check_heal([0..70, 70..128]);
+    check_heal([0..85, 85..128]);
 }
 
 mod known_issues {
