@@ -1,13 +1,22 @@
 # K15: in a long partition the leak finalizes both sides
 
-The project's own documents listed it. It breaks the brief's promises that heads converge after a heal and that honest nodes have one head. It stays open, and no fix keeps the other promises.
+Under chain version 1, each side of a partition leaks the other's stake until it has two thirds, and finalizes. After the heal, one head would
+revert one side's finality, so the heads never converge.
 
-## Why no fix is possible
+## Closed for honest validators, from version 2 on
 
-Take a node on a side with 60% of the stake. In one run the other 40% is gone for good, and in another it is cut off. The node's inputs are identical until the heal. The leak is promised to
-restore finality in the first run, so the node finalizes in the second too, and so does the other side, later. After the heal, one head would revert one side's finality, which is never allowed.
+An earlier entry argued that no fix exists, since a side cannot tell absent stake from stake that is cut off. That holds only while every share
+of the stake is promised to finalize again. [The majority rule](../majority-rule.md) withdraws that promise from half of the stake or less.
 
-Without the leak, the loss of a third of the stake would end finality for ever, and every existing chain that has leaked would not replay. A slower leak only moves the limit.
-The operator resolves it by starting one side from the other's checkpoint, with new directories.
+`heads_converge_after_a_partition_that_outlasts_the_leak` splits 128 validators into 85 and 43 for 4,400 epochs, with the real state transition.
+It passes under version 2, and fails with the same chains under version 1.
 
-Expected to fail: `heads_converge_after_a_partition_that_outlasts_the_leak`, which builds both sides with the real state transition.
+## What remains
+
+- A network at version 1 has the bug until it upgrades.
+- Validators that sign slashable votes on both sides count toward both majorities. With 42 of 128 doing so, and 43 honest ones on each side, both
+  sides still finalize, after 433 epochs. That was the original test, which used equivocators to be short. It is now
+  `known_issues::equivocators_let_the_leak_finalize_both_sides_of_a_partition`. With a share `m` as the majority, two finalizing sides have at
+  least `2m - 1` of the stake in common, so only a `majority_percent` of 66 would cover a third of equivocators, and the leak could then restore nothing.
+
+The operator resolves either case by starting one side from the other's checkpoint, with new directories.

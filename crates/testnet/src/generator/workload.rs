@@ -136,6 +136,6 @@ impl Workload {
         (validator_count >= MIN_SLASHING_VALIDATOR_COUNT
             && self.random.random_bool(SLASHING_PROBABILITY))
         .then(|| self.random.random_range(0..validator_count as ValidatorIndex))
-        .filter(|index| state.get_validator((*index).into()).is_some_and(|row| !row.is_slashed))
+        .filter(|index| state.is_slashable((*index).into()))
     }
 }

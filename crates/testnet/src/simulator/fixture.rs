@@ -102,11 +102,7 @@ impl Fixture {
     }
 
     fn build(first_slot: Slot, validator_count: usize, kind: FixtureKind) -> Result<Self> {
-        let parameters = Parameters {
-            withdrawal_delay_epochs: 8,
-            min_churn_increments: 64,
-            ..Parameters::DEFAULT
-        };
+        let parameters = Parameters { min_churn_increments: 64, ..Parameters::DEFAULT };
         let mut options = GenesisOptions {
             seed: KEY_SEED,
             validator_count,
@@ -119,7 +115,8 @@ impl Fixture {
         };
         if kind.has_upgrade() {
             let changes = [
-                ("min_operation_fee", 200_000),
+                // Not at genesis, whose trust period must cover a start with an empty data directory.
+                ("withdrawal_delay_epochs", if kind == FixtureKind::Staking { 8 } else { 512 }),
                 ("genesis_time", GENESIS_TIME),
                 ("slot_duration_ms", options.slot_duration_ms),
             ];
