@@ -118,3 +118,41 @@ impl Assembly {
         Ok(Some(result.map(|()| anchor).map_err(|error| to_error(error.to_string()))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
+    use cassowary_types::Parameters;
+
+    use super::*;
+
+    #[test]
+    fn checkpoint_whose_proposer_genesis_lacks_is_assembled_and_its_signature_is_checked() {
+        let mut builder = ChainBuilder::with_options(&GenesisOptions {
+            parameters: Some(Parameters { min_churn_increments: 2048, ..Parameters::DEFAULT }),
+            account_count: 1,
+            ..GenesisOptions::default()
+        });
+        let operations = vec![builder.sign_operation(0, builder.build_deposits(0, 1, 480))];
+        builder.build_block(&BlockOptions { operations, ..BlockOptions::default() }).unwrap();
+        let mut blocks =
+            std::iter::repeat_with(|| builder.build_block(&Default::default()).unwrap());
+        let anchor = blocks.find(|built| built.header.proposer_index == 64).unwrap().to_anchor();
+        let forged_block =
+            SignedBeaconBlock { signature: Default::default(), ..(*anchor.block).clone() };
+        let forged_anchor = Anchor { block: forged_block.into(), ..anchor.clone() };
+
+        let genesis_keys = builder.get_anchor().state.get_registry().clone();
+        let mut assembly =
+            Assembly::new(anchor.checkpoint, builder.get_config().clone(), Some(genesis_keys));
+        let mut download = |source: &Anchor| {
+            while let Some(index) = (0..64).find(|it| assembly.get_missing_pieces().contains(*it)) {
+                let bytes = encode_checkpoint_piece(source, index as u32).unwrap();
+                assembly.add_piece(PeerId(Default::default()), index, &bytes).unwrap();
+            }
+            assembly.try_finish()
+        };
+        assert!(download(&forged_anchor).is_err());
+        assert_eq!(download(&anchor).unwrap().unwrap().unwrap().block, anchor.block);
+    }
+}

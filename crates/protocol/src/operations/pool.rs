@@ -124,6 +124,8 @@ impl Usage {
 #[derive(Debug, Default)]
 pub(super) struct OperationPool {
     queues: BTreeMap<QueueKey, Vec<Entry>>,
+    /// The rank of the last entry of each queue, which is its lowest.
+    tails: BTreeSet<(Rank, QueueKey)>,
     usage: Usage,
     free_usage: Usage,
     /// Subjects for which a pooled operation does the same. Removing one of two overlapping operations
@@ -196,7 +198,8 @@ impl OperationPool {
             && (index < queue.len()
                 || self.usage.has_capacity(byte_count, 1)
                 || self
-                    .find_lowest()
+                    .tails
+                    .first()
                     .is_some_and(|it| it.0 < (fee.min(max_fee), queue_index, arrival)));
         has_capacity.then_some(index).ok_or(OperationRefusal::PoolFull)
     }
@@ -214,32 +217,39 @@ impl OperationPool {
         let is_kept =
             |entry: &Entry| (nonce - index..nonce).contains(&entry.operation.message.nonce);
         let (mut queue, removed_entries): (Vec<_>, Vec<_>) =
-            self.queues.remove(&key).unwrap_or_default().into_iter().partition(is_kept);
+            self.take_queue(key).into_iter().partition(is_kept);
         removed_entries.iter().for_each(|entry| self.remove_usage(entry));
         let (byte_count, arrival_number) = (operation.ssz_bytes_len(), self.arrival_count);
         let entry = Entry { operation, byte_count, arrival_number, publication_slot };
         self.arrival_count += 1;
         self.add_usage(&entry);
         queue.push(entry);
-        self.queues.insert(key, queue);
+        self.put_queue(key, queue);
+        let mut is_pooled = true;
         while (self.usage.count > MAX_POOLED_OPERATIONS || self.usage.byte_count > MAX_POOLED_BYTES)
-            && let Some((_, key)) = self.find_lowest()
+            && let Some(&(_, lowest_key)) = self.tails.first()
         {
-            let queue = self.queues.entry(key).or_default();
-            let entry = queue.pop();
-            if queue.is_empty() {
-                self.queues.remove(&key);
-            }
-            entry.iter().for_each(|entry| self.remove_usage(entry));
+            let mut queue = self.take_queue(lowest_key);
+            queue.pop().iter().for_each(|entry| self.remove_usage(entry));
+            self.put_queue(lowest_key, queue);
+            is_pooled &= lowest_key != key;
             metrics::counter!("cassowary_pool_limit_drops_total", "limit" => "operations")
                 .increment(1);
         }
-        Ok(())
+        is_pooled.then_some(()).ok_or(OperationRefusal::PoolFull)
     }
 
-    /// Returns the lowest rank, which is that of the last entry of a queue.
-    fn find_lowest(&self) -> Option<(Rank, QueueKey)> {
-        self.queues.iter().filter_map(|(key, queue)| Some((iter_ranks(queue).last()?, *key))).min()
+    fn take_queue(&mut self, key: QueueKey) -> Vec<Entry> {
+        let queue = self.queues.remove(&key).unwrap_or_default();
+        iter_ranks(&queue).last().map(|rank| self.tails.remove(&(rank, key)));
+        queue
+    }
+
+    fn put_queue(&mut self, key: QueueKey, queue: Vec<Entry>) {
+        if let Some(rank) = iter_ranks(&queue).last() {
+            self.tails.insert((rank, key));
+            self.queues.insert(key, queue);
+        }
     }
 
     fn iter_usages(&mut self, entry: &Entry) -> impl Iterator<Item = &mut Usage> {
@@ -267,6 +277,7 @@ impl OperationPool {
     /// predecessor, which a reorganization can return.
     pub fn prune(&mut self, state: &BeaconState) -> Vec<Arc<SignedOperation>> {
         let (parameters, mut orphans) = (&state.get_rules().parameters, Vec::new());
+        self.tails.clear();
         for (key, queue) in std::mem::take(&mut self.queues) {
             let Some(first) = queue.first() else { continue };
             let (mut nonce, available) = read_sender(state, &first.operation.message, parameters);
@@ -285,9 +296,7 @@ impl OperationPool {
                 self.remove_usage(&entry);
                 orphans.extend((operation.nonce > nonce).then(|| entry.operation.clone()));
             }
-            if !kept_entries.is_empty() {
-                self.queues.insert(key, kept_entries);
-            }
+            self.put_queue(key, kept_entries);
         }
         orphans
     }

@@ -7,6 +7,7 @@ mod import;
 mod leak;
 mod light_client;
 mod long_chain;
+mod registry;
 mod restart;
 mod stalled_restart;
 
