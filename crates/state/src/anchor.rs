@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::*;
 
+use crate::codec::Part;
 use crate::codec::sections::{Format, write_section};
 use crate::{AnchorError, BeaconState, EncodingError, KeyCounts, Registry};
 
@@ -38,6 +39,43 @@ fn check_roots(
         return Err(AnchorError::StateRoot { actual, expected });
     }
     Ok(())
+}
+
+/// Yields `Anchor::encode_without_keys` in parts, so that no buffer has the size of the state.
+pub struct AnchorEncoder {
+    anchor: Anchor,
+    parts: Vec<Part>,
+    state_byte_count: usize,
+}
+
+impl AnchorEncoder {
+    /// It encodes each part once, to learn the length.
+    pub fn new(anchor: Anchor) -> Self {
+        let (state, mut buffer) = (&anchor.state, Vec::new());
+        let parts = state.list_parts(state.get_genesis_key_counts());
+        let measure_part = |part| {
+            buffer.clear();
+            state.encode_part(part, &mut buffer);
+            buffer.len()
+        };
+        let state_byte_count = parts.iter().map(measure_part).sum();
+        Self { anchor, parts, state_byte_count }
+    }
+
+    pub fn get_part_count(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// The result can be empty.
+    pub fn encode_part(&self, index: usize) -> Vec<u8> {
+        let mut output = Vec::new();
+        if index == 0 {
+            output = self.anchor.encode_prefix();
+            (self.state_byte_count as u32).ssz_append(&mut output);
+        }
+        self.parts.get(index).inspect(|part| self.anchor.state.encode_part(part, &mut output));
+        output
+    }
 }
 
 impl Anchor {
@@ -77,11 +115,17 @@ impl Anchor {
 
     /// See `BeaconState::encode_omitting_keys`.
     pub fn encode_omitting_keys(&self, omitted: KeyCounts) -> Vec<u8> {
+        let mut output = self.encode_prefix();
+        write_section(&mut output, |output| self.state.encode_into(output, omitted));
+        output
+    }
+
+    /// Returns what precedes the section of the state.
+    fn encode_prefix(&self) -> Vec<u8> {
         let mut output = Vec::new();
         ANCHOR_FORMAT.write_header(&mut output);
         write_section(&mut output, |output| self.checkpoint.ssz_append(output));
         write_section(&mut output, |output| self.block.ssz_append(output));
-        write_section(&mut output, |output| self.state.encode_into(output, omitted));
         output
     }
 

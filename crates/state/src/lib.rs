@@ -29,7 +29,7 @@ mod tests;
 mod transition;
 mod validator;
 
-pub use anchor::Anchor;
+pub use anchor::{Anchor, AnchorEncoder};
 #[cfg(feature = "testing")]
 pub use chain_builder::{
     BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, derive_account_secret_key,

@@ -29,6 +29,8 @@ use crate::schema::{
 
 /// The progress timeout of a checkpoint, which the node has to encode before its first byte.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A state with about six million keys after genesis. A larger one has to come from peers.
+const MAX_CHECKPOINT_BYTES: usize = 512 * 1024 * 1024;
 /// A response makes progress with each this many bytes.
 const PROGRESS_BYTES: usize = 1024;
 
@@ -87,6 +89,7 @@ pub struct ApiClient {
     secret_url: String,
     origin: String,
     http_client: reqwest::Client,
+    max_response_bytes: usize,
     timeout: Duration,
     /// Whether `timeout` starts anew whenever the response makes progress.
     is_progress_timeout: bool,
@@ -127,6 +130,7 @@ impl ApiClient {
             secret_url,
             origin,
             http_client,
+            max_response_bytes: MAX_CLIENT_RESPONSE_BYTES,
             timeout: DEFAULT_CLIENT_TIMEOUT,
             is_progress_timeout: false,
         })
@@ -245,7 +249,8 @@ impl ApiClient {
     pub async fn get_checkpoint_with_checksum(
         &self,
     ) -> Result<(Vec<u8>, Option<Root>), ClientError> {
-        let client = self.clone().with_progress_timeout(CHECKPOINT_TIMEOUT);
+        let client = Self { max_response_bytes: MAX_CHECKPOINT_BYTES, ..self.clone() };
+        let client = client.with_progress_timeout(CHECKPOINT_TIMEOUT);
         let response = client.send_request(client.start_get("/cassowary/v1/checkpoint")).await?;
         let header = response.headers().get(crate::CHECKSUM_HEADER);
         let checksum = header.and_then(|value| value.to_str().ok()?.parse().ok());
@@ -354,8 +359,8 @@ impl ApiClient {
                 return Ok(body);
             };
             let length = body.len() + chunk.len();
-            if length > MAX_CLIENT_RESPONSE_BYTES {
-                return Err(ClientError::TooLarge(MAX_CLIENT_RESPONSE_BYTES));
+            if length > self.max_response_bytes {
+                return Err(ClientError::TooLarge(self.max_response_bytes));
             }
             if length / PROGRESS_BYTES > body.len() / PROGRESS_BYTES {
                 progress_time = Instant::now();

@@ -1,8 +1,12 @@
 //! Accounts, the supply, validator statuses, and the submission of operations and slashings.
 
-use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
+use cassowary_state::{
+    BlockOptions, ChainBuilder, GenesisLedger, GenesisOptions, GenesisParameters, create_genesis,
+};
+use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Action, Operation, Parameters, Role, SignedOperation, Subjects, Transfer, read_system_time,
+    Action, Allocation, Operation, Parameters, PublicKey, Role, SignatureScheme, SignedOperation,
+    Subjects, Transfer, read_system_time,
 };
 use serde_json::{Value, json};
 
@@ -116,4 +120,35 @@ async fn version_1_has_no_ledger_but_takes_valid_slashings() {
         assert!(code == 400 && message.contains("signature"), "{message}");
         assert_eq!(tokio::join!(post_json(url, slashing), node.answer_query()).0.0, 200);
     }
+}
+
+#[tokio::test]
+async fn checkpoint_beyond_the_request_memory_is_streamed_with_its_checksum() {
+    // The accounts take 40 MB.
+    let create_allocation = |index: u32| Allocation {
+        public_key: PublicKey(std::array::from_fn(|it| (index >> (it % 4 * 8)) as u8).into()),
+        amount: 1,
+    };
+    let keys = create_ledger_builder().get_state().get_registry().get_validator_keys().to_vec();
+    let (config, anchor) = create_genesis(GenesisParameters {
+        signature_scheme: SignatureScheme::StandIn,
+        genesis_time: read_system_time().as_secs(),
+        slot_duration_ms: 1000,
+        entropy: Default::default(),
+        balances: vec![32_000_000_000; keys.len()],
+        validator_keys: keys,
+        builder_keys: Vec::new(),
+        ledger: Some(GenesisLedger {
+            parameters: Parameters::DEFAULT,
+            builder_funds: 0,
+            owner: None,
+            owned_counts: Default::default(),
+            allocations: (1..=500_000).map(create_allocation).collect(),
+        }),
+    })
+    .unwrap();
+    let node = TestNode::start(&config, &anchor, true).await;
+    let (bytes, checksum) = node.client.get_checkpoint_with_checksum().await.unwrap();
+    assert!(bytes.len() > 32 << 20 && bytes == anchor.encode_without_keys());
+    assert_eq!(checksum, Some(hash_parts(&[&bytes])));
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cassowary_types::{Encode, PublicKey, Root};
+use cassowary_types::{Encode, PublicKey, Role, Root};
 
 use super::sections::{Format, SectionReader, write_section};
 use super::{LEDGER_FORMAT_VERSION, ListContents, Lists, StateHead};
@@ -15,6 +15,28 @@ const STATE_FORMAT: Format = Format { magic: *b"CASSTATE", version: LEDGER_FORMA
 /// The positions in `Lists::columns` of a column with an item for each validator, and for each builder.
 const VALIDATOR_COLUMN: usize = 1;
 const BUILDER_COLUMN: usize = COLUMN_COUNT + LEDGER_COLUMN_COUNT - 1;
+/// The chunks, and the keys, of a part of about 256 KiB.
+const PART_CHUNKS: usize = 64;
+const PART_KEYS: usize = 5120;
+
+/// A consecutive range of the encoding.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Part {
+    Head,
+    /// The first part of a column starts with its length.
+    Chunks {
+        tree_index: usize,
+        start: usize,
+    },
+    LedgerFields,
+    /// The length of the section that the following `Keys` fill.
+    KeyBytes(usize),
+    /// Without a role, they are those of the accounts.
+    Keys {
+        role: Option<Role>,
+        start: usize,
+    },
+}
 
 impl BeaconState {
     pub fn encode_with_keys(&self) -> Vec<u8> {
@@ -35,25 +57,70 @@ impl BeaconState {
     }
 
     pub(crate) fn encode_into(&self, output: &mut Vec<u8>, omitted: KeyCounts) {
-        Format { version: self.get_format_version(), ..STATE_FORMAT }.write_header(output);
-        write_section(output, |output| self.get_registry_root().ssz_append(output));
-        write_section(output, |output| self.fields.ssz_append(output));
-        write_section(output, |output| self.summaries.ssz_append(output));
-        self.iter_trees().for_each(|tree| write_column(output, tree));
-        let write_keys = |output: &mut Vec<u8>, keys: &KeyList, start: usize| {
-            write_section(output, |output| keys.encode_range(start..keys.len(), output));
-        };
-        if let Some(ledger) = &self.ledger {
-            write_section(output, |output| ledger.fields.ssz_append(output));
-            write_keys(output, &ledger.account_keys, 0);
+        self.list_parts(omitted).iter().for_each(|part| self.encode_part(part, output));
+    }
+
+    fn get_key_list(&self, role: Option<Role>) -> Option<&KeyList> {
+        match role {
+            Some(role) => Some(self.registry.get_keys(role)),
+            None => Some(&self.ledger.as_ref()?.account_keys),
         }
+    }
+
+    /// Divides the encoding into parts of bounded size.
+    pub(crate) fn list_parts(&self, omitted: KeyCounts) -> Vec<Part> {
+        let mut parts = vec![Part::Head];
+        for (tree_index, tree) in self.iter_trees().enumerate() {
+            let starts = (0..tree.iter_chunk_bytes().count().max(1)).step_by(PART_CHUNKS);
+            parts.extend(starts.map(|start| Part::Chunks { tree_index, start }));
+        }
+        parts.push(Part::LedgerFields);
         let counts = self.registry.get_counts();
         let omits_all =
             omitted.validators >= counts.validators && omitted.builders >= counts.builders;
         let omitted =
             if self.ledger.is_some() || omits_all { omitted } else { KeyCounts::default() };
-        write_keys(output, self.registry.get_validator_keys(), omitted.validators);
-        write_keys(output, self.registry.get_builder_keys(), omitted.builders);
+        for (role, first) in [
+            (None, 0),
+            (Some(Role::Validator), omitted.validators),
+            (Some(Role::Builder), omitted.builders),
+        ] {
+            let Some(keys) = self.get_key_list(role) else { continue };
+            parts.push(Part::KeyBytes(keys.iter_from(first).len().saturating_mul(KEY_BYTES)));
+            let starts = (first..keys.len()).step_by(PART_KEYS);
+            parts.extend(starts.map(|start| Part::Keys { role, start }));
+        }
+        parts
+    }
+
+    pub(crate) fn encode_part(&self, part: &Part, output: &mut Vec<u8>) {
+        match *part {
+            Part::Head => {
+                Format { version: self.get_format_version(), ..STATE_FORMAT }.write_header(output);
+                write_section(output, |output| self.get_registry_root().ssz_append(output));
+                write_section(output, |output| self.fields.ssz_append(output));
+                write_section(output, |output| self.summaries.ssz_append(output));
+            }
+            Part::Chunks { tree_index, start } => {
+                if let Some(tree) = self.iter_trees().nth(tree_index) {
+                    write_column_part(output, tree, start);
+                }
+            }
+            Part::LedgerFields => {
+                if let Some(ledger) = &self.ledger {
+                    write_section(output, |output| ledger.fields.ssz_append(output));
+                }
+            }
+            Part::KeyBytes(byte_count) => (byte_count as u32).ssz_append(output),
+            Part::Keys { role, start } => {
+                if let Some(keys) = self.get_key_list(role) {
+                    keys.encode_range(
+                        start..keys.len().min(start.saturating_add(PART_KEYS)),
+                        output,
+                    );
+                }
+            }
+        }
     }
 
     /// Reads any of these encodings. `registry` must have the omitted keys, may have more than the state,
@@ -160,9 +227,11 @@ fn read_sections(bytes: &[u8]) -> Result<Sections<'_>, EncodingError> {
 }
 
 /// Writes the item count, then one section per chunk, which is empty for an all-zero chunk.
-fn write_column(output: &mut Vec<u8>, tree: &ChunkTree) {
-    write_section(output, |output| (tree.len() as u32).ssz_append(output));
-    for bytes in tree.iter_chunk_bytes() {
+fn write_column_part(output: &mut Vec<u8>, tree: &ChunkTree, start: usize) {
+    if start == 0 {
+        write_section(output, |output| (tree.len() as u32).ssz_append(output));
+    }
+    for bytes in tree.iter_chunk_bytes().skip(start).take(PART_CHUNKS) {
         let bytes = if is_all_zero(bytes) { &[] } else { bytes };
         write_section(output, |output| output.extend_from_slice(bytes));
     }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use cassowary_types::merkle::merkleize;
 use cassowary_types::{PeriodSummary, Root};
 
+pub(crate) use compact::Part;
 pub use pieces::{StateAssembler, StateManifest, VerifiedPiece};
 
 use crate::column::ChunkTree;
