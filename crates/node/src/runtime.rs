@@ -176,7 +176,9 @@ fn start_api(
         chain_store: context.chain_store.clone(),
         history: context.history.clone(),
     };
-    runtime.spawn(vote_metrics.record_votes(keys.get_keys().iter().map(|key| key.index).collect()));
+    let indices = keys.get_keys().iter().map(|key| key.index).collect();
+    runtime
+        .spawn(vote_metrics.record_votes(indices, keys.validators.iter_pending_keys().collect()));
     runtime.spawn(cassowary_api::serve(listener, context));
     // A runtime cannot be dropped inside another one.
     std::mem::forget(runtime);

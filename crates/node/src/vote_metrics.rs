@@ -11,8 +11,8 @@ use cassowary_state::BeaconState;
 use cassowary_storage::{ChainStore, HistoryReader};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    Attestation, NetworkConfig, SignedBeaconBlock, Slot, ValidatorIndex, get_epoch, get_start_slot,
-    read_system_time,
+    Attestation, NetworkConfig, PublicKey, SignedBeaconBlock, Slot, ValidatorIndex, get_epoch,
+    get_start_slot, read_system_time,
 };
 
 /// A vote is missed if the head is this many slots after it and its chain does not include it.
@@ -21,6 +21,9 @@ const INCLUSION_WINDOW_SLOTS: Slot = 16;
 #[derive(Default)]
 struct VoteCounter {
     validator_indices: BTreeSet<ValidatorIndex>,
+    /// The keys that have no index yet, as of a registry with `key_count` keys.
+    pending_keys: Vec<PublicKey>,
+    key_count: usize,
     /// The slot and committee position of each duty before `listed_end_slot` that is not counted yet.
     uncounted_duties: Vec<(Slot, usize)>,
     listed_end_slot: Slot,
@@ -44,10 +47,22 @@ impl VoteCounter {
     fn list_duties(&mut self, head_state: &BeaconState) {
         let first_epoch = head_state.get_epoch().saturating_sub(1);
         let skipped_epochs = self.listed_end_slot.div_ceil(SLOTS_PER_EPOCH)..first_epoch;
-        for index in self.validator_indices.iter().filter(|_| !skipped_epochs.is_empty()) {
+        if std::mem::replace(&mut self.key_count, head_state.get_validator_count())
+            != self.key_count
+        {
+            self.pending_keys.retain(|key| {
+                let index = head_state.find_validator_index(key);
+                self.validator_indices.extend(index.map(|index| index as ValidatorIndex));
+                index.is_none()
+            });
+        }
+        let indices = self.validator_indices.iter().take_while(|_| !skipped_epochs.is_empty());
+        for (_, validator) in head_state.iter_validators_at(indices.map(|index| u64::from(*index)))
+        {
             let Range { start, end } = skipped_epochs;
-            let exit_epoch = head_state.get_validator((*index).into()).and_then(|it| it.exit_epoch);
-            self.missed_count += exit_epoch.unwrap_or(end).min(end).saturating_sub(start);
+            let first_epoch = validator.activation_epoch.unwrap_or(end).max(start);
+            self.missed_count +=
+                validator.exit_epoch.unwrap_or(end).min(end).saturating_sub(first_epoch);
         }
         let first_slot = self.listed_end_slot.max(get_start_slot(first_epoch));
         for slot in first_slot..get_start_slot(head_state.get_epoch() + 1) {
@@ -104,12 +119,17 @@ impl VoteMetrics {
     }
 
     /// Updates `cassowary_local_votes_total` once a slot, for the slots after the node's start.
-    pub async fn record_votes(self, validator_indices: BTreeSet<ValidatorIndex>) {
+    pub async fn record_votes(
+        self,
+        validator_indices: BTreeSet<ValidatorIndex>,
+        pending_keys: Vec<PublicKey>,
+    ) {
         let [included, missed] = ["included", "missed"]
             .map(|result| metrics::counter!("cassowary_local_votes_total", "result" => result));
         let first_slot = self.config.get_slot_at(read_system_time()) + 1;
-        let mut counter = VoteCounter::new(validator_indices, first_slot);
-        while !counter.validator_indices.is_empty() {
+        let mut counter =
+            VoteCounter { pending_keys, ..VoteCounter::new(validator_indices, first_slot) };
+        while counter.validator_indices.len() + counter.pending_keys.len() > 0 {
             tokio::time::sleep(self.config.get_slot_duration()).await;
             if let Some(snapshot) = self.chain_status.load().get_current_snapshot() {
                 counter.count_votes(&snapshot.head_state, |slot| self.read_block(snapshot, slot));

@@ -21,3 +21,4 @@ mod routes;
 mod specification;
 mod status;
 mod trust;
+mod wallet;

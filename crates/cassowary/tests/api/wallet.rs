@@ -1,0 +1,222 @@
+//! `cassowary wallet` against a chain that the test extends in real time.
+
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use cassowary_state::{
+    BlockOptions, ChainBuilder, GenesisOptions, derive_account_secret_key, derive_secret_key,
+};
+use cassowary_storage::json_file::{SECRET_FILE_MODE, write_key_file};
+use cassowary_storage::{KeyStore, ValidatorKey};
+use cassowary_types::{Parameters, SignedOperation, read_system_time};
+use serde_json::json;
+use tokio::process::{Child, Command};
+
+use crate::fixture::{SEED, TEST_TIMEOUT, TestNode};
+
+const AMOUNT: u64 = 5_000_000_000;
+
+struct Fixture {
+    builder: ChainBuilder,
+    node: TestNode,
+    directory: tempfile::TempDir,
+    /// Blocks take the pool's operations only while this is set.
+    includes_operations: bool,
+    included: Vec<SignedOperation>,
+}
+
+impl Fixture {
+    /// Starts with a chain of `age_s` seconds.
+    async fn start(age_s: u64, withdrawal_delay_epochs: u64) -> Self {
+        let builder = ChainBuilder::with_options(&GenesisOptions {
+            seed: SEED,
+            genesis_time: read_system_time().as_secs() - age_s,
+            slot_duration_ms: 50,
+            parameters: Some(Parameters { withdrawal_delay_epochs, ..Parameters::DEFAULT }),
+            account_count: 1,
+            ..GenesisOptions::default()
+        });
+        let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+        let directory = tempfile::tempdir().unwrap();
+        builder.get_config().save(&directory.path().join("network.toml")).unwrap();
+        for (index, name) in (0..).zip(["account.json", "recipient.json"]) {
+            let key = json!({
+                "format_version": 1,
+                "signature_scheme": "stand-in",
+                "public_key": builder.derive_account_key(index),
+                "secret_key": derive_account_secret_key(SEED, index),
+            });
+            write_key_file(&directory.path().join(name), &key, SECRET_FILE_MODE).unwrap();
+        }
+        let mut fixture =
+            Self { builder, node, directory, includes_operations: true, included: Vec::new() };
+        fixture.run_slot().await;
+        fixture
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    fn start_wallet(&self, arguments: &str) -> Child {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
+        command.arg("wallet").args(arguments.split_whitespace());
+        command.args(["--network=network.toml", "--api", self.node.client.get_url()]);
+        command.args((!arguments.contains("--key")).then_some("--key=account.json"));
+        command.current_dir(self.directory.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.kill_on_drop(true).spawn().unwrap()
+    }
+
+    fn format_transfer(&self) -> String {
+        format!("transfer --to {} --amount {AMOUNT}", self.builder.derive_account_key(1).0)
+    }
+
+    fn select_operations(&self) -> Vec<SignedOperation> {
+        self.node.operations.select_operations(self.builder.get_state(), &self.node.config).to_vec()
+    }
+
+    /// Builds the blocks that are due, and answers a query if one arrives within a slot.
+    async fn run_slot(&mut self) {
+        let now = read_system_time();
+        while self.builder.get_state().get_slot() < self.node.config.get_slot_at(now) {
+            let mut operations = self.select_operations();
+            operations.retain(|_| self.includes_operations);
+            self.included.extend(operations.clone());
+            self.node.add_block(
+                &mut self.builder,
+                &BlockOptions { operations, ..BlockOptions::default() },
+            );
+        }
+        self.node.archive();
+        self.node.operations.refresh(&self.node.chain, now).unwrap();
+        _ = tokio::time::timeout(Duration::from_millis(50), self.node.answer_query()).await;
+    }
+
+    async fn run_until(&mut self, mut is_done: impl FnMut(&Self) -> bool) {
+        let run = async {
+            while !is_done(self) {
+                self.run_slot().await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, run).await.expect("the condition holds in time");
+    }
+
+    /// Returns the standard output after a success, and the standard error after a failure.
+    async fn wait_for_exit(&mut self, mut wallet: Child) -> Result<String, String> {
+        self.run_until(|_| wallet.try_wait().unwrap().is_some()).await;
+        let output = wallet.wait_with_output().await.unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+    }
+
+    async fn run_wallet(&mut self, arguments: &str) -> Result<String, String> {
+        self.wait_for_exit(self.start_wallet(arguments)).await
+    }
+
+    fn get_finalized_nonce(&self) -> u64 {
+        let state = &self.node.chain.get_finalized_anchor().state;
+        state.get_account(&self.builder.derive_account_key(0)).unwrap().nonce
+    }
+}
+
+#[tokio::test]
+async fn transfer_succeeds_only_after_finality_and_a_rerun_after_a_kill_pays_nothing_more() {
+    let mut fixture = Fixture::start(5, 2048).await;
+    let arguments = fixture.format_transfer();
+    let mut wallet = fixture.start_wallet(&arguments);
+    fixture.run_until(|it| it.included.len() == 1).await;
+    let error = fixture.run_wallet(&arguments).await.unwrap_err();
+    assert!(error.contains("another wallet command"), "{error}");
+    wallet.kill().await.unwrap();
+
+    fixture.run_wallet(&arguments).await.unwrap();
+    assert_eq!((fixture.included.len(), fixture.get_finalized_nonce()), (1, 1));
+    // A command that has reported its success is a new payment.
+    fixture.run_wallet(&arguments).await.unwrap();
+    assert_eq!(fixture.get_finalized_nonce(), 2);
+    let balance = fixture.run_wallet("balance --key recipient.json").await;
+    assert_eq!(balance, Ok(format!("{}\n", 2 * AMOUNT)));
+}
+
+#[tokio::test]
+async fn operation_that_the_node_takes_but_no_block_includes_fails_and_is_then_signed_again() {
+    let mut fixture = Fixture::start(5, 2048).await;
+    fixture.includes_operations = false;
+    let arguments = fixture.format_transfer();
+    let error = fixture.run_wallet(&arguments).await.unwrap_err();
+    assert!(error.contains("has expired"), "{error}");
+    fixture.includes_operations = true;
+    fixture.run_wallet(&arguments).await.unwrap();
+    assert_eq!((fixture.included.len(), fixture.get_finalized_nonce()), (1, 1));
+}
+
+#[tokio::test]
+async fn another_operation_with_the_same_nonce_is_not_taken_for_the_wallets() {
+    let mut fixture = Fixture::start(5, 2048).await;
+    fixture.includes_operations = false;
+    let wallet = fixture.start_wallet(&fixture.format_transfer());
+    fixture.run_until(|it| it.select_operations().len() == 1).await;
+    let other = fixture.builder.sign_operation(0, fixture.builder.build_deposits(0, 1, 32));
+    let options = BlockOptions { operations: vec![other], ..BlockOptions::default() };
+    fixture.node.add_block(&mut fixture.builder, &options);
+    let error = fixture.wait_for_exit(wallet).await.unwrap_err();
+    assert!(error.contains("another has used its nonce"), "{error}");
+}
+
+#[tokio::test]
+async fn refused_deposit_keeps_its_keys_and_a_rerun_registers_them_once() {
+    let mut fixture = Fixture::start(5, 2048).await;
+    let arguments = "deposit --count 2 --output-dir keys";
+    let error = fixture.run_wallet(&format!("{arguments} --fee 1")).await.unwrap_err();
+    assert!(error.contains("fee is 1 Gwei"), "{error}");
+    let key_file = fixture.get_path("keys/validator_keys.json");
+    let keys = std::fs::read(&key_file).unwrap();
+    let error = fixture.run_wallet("deposit --count 3 --output-dir keys").await.unwrap_err();
+    assert!(error.contains("has other keys"), "{error}");
+
+    let output = fixture.run_wallet(arguments).await.unwrap();
+    assert_eq!(fixture.run_wallet(arguments).await, Ok(output));
+    assert_eq!((fixture.included.len(), std::fs::read(&key_file).unwrap()), (1, keys));
+    fixture.run_until(|it| it.builder.get_state().get_validator_count() == 66).await;
+    let store = KeyStore::open_directory(&fixture.get_path("keys"), &fixture.node.config).unwrap();
+    let find_index = |key| fixture.builder.get_state().find_validator_index(&key);
+    assert_eq!(store.validators.iter_pending_keys().filter_map(find_index).sum::<u64>(), 64 + 65);
+}
+
+#[tokio::test]
+async fn validators_and_a_new_builder_exit_with_their_own_keys() {
+    let mut fixture = Fixture::start(5, 2048).await;
+    let keys = (4..7)
+        .map(|index| ValidatorKey { index, secret_key: derive_secret_key(SEED, index.into()) });
+    KeyStore::create_directory(&fixture.get_path("keys"), &fixture.node.config, keys.collect(), 0)
+        .unwrap();
+    let error = fixture.run_wallet("exit --key keys --validator 6..7").await.unwrap_err();
+    assert!(error.contains("--key lacks validator 7"), "{error}");
+    let exit = fixture.start_wallet("exit --key keys --validator 4,6");
+    fixture.run_wallet("register-builder --amount 7 --output builder.json").await.unwrap();
+    fixture.wait_for_exit(exit).await.unwrap();
+    fixture.run_until(|it| it.builder.get_state().get_builder(4).is_some()).await;
+    fixture.run_wallet("exit --key builder.json --builder 4").await.unwrap();
+    let state = &fixture.node.chain.get_finalized_anchor().state;
+    assert!(state.get_builder(4).unwrap().exit_epoch.is_some());
+    let is_exiting = |index| state.get_validator(index).unwrap().exit_epoch.is_some();
+    assert_eq!([4, 5, 6].map(is_exiting), [true, false, true]);
+}
+
+#[tokio::test]
+async fn nothing_is_generated_or_signed_from_a_root_beyond_the_trust_period() {
+    // 12 epochs.
+    let mut fixture = Fixture::start(20, 8).await;
+    let error = fixture.run_wallet("deposit --count 1 --output-dir keys").await.unwrap_err();
+    assert!(error.contains("--trusted-root"), "{error}");
+    assert!(!fixture.get_path("keys").exists() && fixture.included.is_empty());
+    let genesis_root = fixture.node.config.genesis_block_root;
+    fixture.run_wallet(&format!("balance --trusted-root {genesis_root}")).await.unwrap_err();
+
+    let root = fixture.node.chain.get_finalized().root;
+    fixture.run_wallet(&format!("balance --trusted-root {root}")).await.unwrap();
+    // The stored root now suffices.
+    fixture.run_wallet(&fixture.format_transfer()).await.unwrap();
+}
