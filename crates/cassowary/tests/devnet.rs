@@ -193,6 +193,10 @@ fn small_devnet_finalizes_and_backfills_past_a_hostile_peer() {
         ("history_records_checked", 1),
         ("joiners_completed", 1),
         ("peer_bans", 1),
+        ("operations_included", 3),
+        ("supplies_checked", 2),
+        ("validators_joined", 1),
+        ("validators_left", 1),
     ]);
     assert_eq!(workspace.list_processes("devnet").len(), 7);
 }

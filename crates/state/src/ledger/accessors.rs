@@ -170,6 +170,11 @@ impl BeaconState {
         self.ledger.as_ref().map_or(&[], |ledger| &ledger.fields.escrow.payments)
     }
 
+    /// Returns the fees of each slot of the epoch, which its end pays to the proposers' owners.
+    pub fn get_pending_fees(&self) -> &[Gwei] {
+        self.ledger.as_ref().map_or(&[], |ledger| &ledger.fields.escrow.fees)
+    }
+
     /// Yields the deposits in the order in which they get their indices.
     pub fn iter_pending_deposits(&self) -> impl Iterator<Item = PendingDeposit> {
         self.ledger.iter().flat_map(|ledger| {

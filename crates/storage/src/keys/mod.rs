@@ -101,10 +101,10 @@ impl KeyStore {
     pub fn create_directory_with_marker(
         path: &Path,
         config: &NetworkConfig,
-        keys: Vec<ValidatorKey>,
+        keys: Vec<(Option<ValidatorIndex>, SecretKey)>,
         first_signing_slot: Slot,
     ) -> Result<(), KeysError> {
-        Self::fill_directory(path, config, list_entries(keys), Some(first_signing_slot), true)
+        Self::fill_directory(path, config, keys, Some(first_signing_slot), true)
     }
 
     /// Like `create_directory`, for keys that have never signed and have no validator index yet.

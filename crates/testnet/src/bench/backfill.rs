@@ -182,7 +182,7 @@ impl BenchNetwork {
     }
 
     pub fn get_setup(&self) -> Setup<'_> {
-        Setup { plan: &self.plan, layout: &self.layout, history: &self.history }
+        Setup { plan: &self.plan, layout: &self.layout, history: &self.history, tip: None }
     }
 }
 

@@ -5,24 +5,25 @@ use std::collections::HashMap;
 use cassowary_types::PayloadStatus;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 
+use super::record::BlockSummary;
 use super::{Analysis, Report};
 
-/// Measures the chain of the head that most nodes report at the end.
-fn measure_blocks(analysis: &Analysis, report: &mut Report) {
-    let Analysis { run, tree, timeline, .. } = analysis;
-    let mut node_counts = HashMap::new();
-    for head in
-        timeline.processes.iter().filter_map(|process| process.get_head(analysis.get_end_time_us()))
-    {
-        *node_counts.entry(head.root).or_insert(0) += 1;
+impl Analysis<'_> {
+    /// Returns the run's blocks on the chain of the head that most nodes report at the end, newest first.
+    pub(super) fn list_canonical_blocks(&self) -> Vec<&BlockSummary> {
+        let mut node_counts = HashMap::new();
+        let processes = self.timeline.processes.iter();
+        for head in processes.filter_map(|process| process.get_head(self.get_end_time_us())) {
+            *node_counts.entry(head.root).or_insert(0) += 1;
+        }
+        let head = node_counts.into_iter().max_by_key(|(root, count)| (*count, *root));
+        let blocks = head.into_iter().flat_map(|(root, _)| self.tree.iter_chain(root));
+        blocks.take_while(|block| block.slot >= self.run.plan.scenario.history_slots).collect()
     }
-    let Some((root, _)) = node_counts.into_iter().max_by_key(|(root, count)| (*count, *root))
-    else {
-        return;
-    };
-    let scenario = &run.plan.scenario;
-    let chain: Vec<_> =
-        tree.iter_chain(root).take_while(|block| block.slot >= scenario.history_slots).collect();
+}
+
+fn measure_blocks(analysis: &Analysis, report: &mut Report) {
+    let (scenario, chain) = (&analysis.run.plan.scenario, analysis.list_canonical_blocks());
     report.add_count("blocks_canonical", chain.len() as u64);
     let online_committee_size =
         scenario.validators as f64 * (1.0 - scenario.votes.offline_share) / SLOTS_PER_EPOCH as f64;

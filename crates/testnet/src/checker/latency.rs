@@ -117,7 +117,7 @@ fn is_proposer_recorded(
     let Some(block) = tree.blocks.get(&root) else { return true };
     let processes = run.plan.processes.iter();
     processes
-        .filter(|process| process.validators.contains(&(block.proposer_index as u32)))
+        .filter(|process| run.plan.is_hosted_by(process, block.proposer_index))
         .all(|process| run_slot < ends[process.host_index].count_slots(run))
 }
 

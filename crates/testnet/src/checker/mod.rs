@@ -13,6 +13,7 @@ mod history;
 mod hosts;
 mod joins;
 mod latency;
+pub mod ledger;
 mod pauses;
 mod peer_graph;
 pub mod proof;
@@ -174,6 +175,7 @@ pub fn check_run(run: &Run) -> Report {
         joins::check_joins,
         relays::check_relays,
         builders::check_builders,
+        ledger::check_ledger,
         chain::measure_chain,
         latency::measure_latency,
         series::measure_series,

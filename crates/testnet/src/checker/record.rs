@@ -98,6 +98,9 @@ pub enum Observation {
     /// The connected peers that are honest nodes, as indices into the plan's processes.
     Peers(Vec<usize>),
     LightClients(Box<ClientSample>),
+    /// The node has taken the operation with this tag into its pool.
+    OperationSubmitted(Tag),
+    Ledger(Box<super::ledger::LedgerSample>),
 
     // What a builder, a hostile peer or a `devnet-node` did.
     /// A builder's decision on the payload of a block with its bid.
@@ -171,6 +174,8 @@ pub struct BlockSummary {
     pub previous_slot_vote_count: usize,
     /// The validators that the block has evidence against.
     pub slashed_validators: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub operation_tags: Vec<Tag>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -260,6 +265,9 @@ impl BlockSummary {
             parent_payload_tag: shorten_root(block.get_bid().parent_payload_hash),
             previous_slot_vote_count: positions.collect::<std::collections::HashSet<_>>().len(),
             slashed_validators: proposers.chain(voters).collect(),
+            operation_tags: (body.operations.iter())
+                .map(|operation| shorten_root(operation.message.tree_hash_root()))
+                .collect(),
         }
     }
 }

@@ -18,6 +18,8 @@ pub enum Promise {
     P5,
     P6,
     P7,
+    /// The balances add up to what was issued, and no operation takes effect twice.
+    Supply,
     /// The network finalizes, joiners complete, and no honest process fails or is banned.
     Progress,
     /// The run did what its scenario says: its faults took effect and its attacks were made.

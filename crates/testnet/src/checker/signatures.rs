@@ -47,7 +47,7 @@ pub(super) fn check_signatures(Analysis { run, tree, .. }: &Analysis, report: &m
     let byzantine_processes =
         Vec::from_iter(run.plan.processes.iter().filter(|process| process.is_byzantine));
     let is_byzantine = |validator: u64| {
-        byzantine_processes.iter().any(|process| process.validators.contains(&(validator as u32)))
+        byzantine_processes.iter().any(|process| run.plan.is_hosted_by(process, validator))
     };
     let mut block_counts: HashMap<(u64, u64), usize> = HashMap::new();
     let mut slashed_validators = BTreeSet::new();

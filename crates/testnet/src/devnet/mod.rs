@@ -10,6 +10,7 @@ mod faulty_disk;
 pub(crate) mod gap_detector;
 pub mod html_report;
 pub(crate) mod layout;
+pub mod ledger;
 mod links;
 mod merge;
 pub mod observations;
@@ -25,6 +26,7 @@ mod supervisor;
 use std::fs::File;
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -35,6 +37,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use self::actions::{drop_missed_actions, list_actions};
 use self::gap_detector::GapDetector;
 use self::layout::{Layout, write_json};
+use self::ledger::HistoryTip;
 use self::links::resolve_hosts;
 pub use self::merge::{MergeOptions, merge_records};
 use self::plan::Plan;
@@ -110,7 +113,7 @@ pub fn obtain_history(
         payload_retention: Some(scenario.payload_retention),
         payload_median_bytes: scenario.history_payload_bytes,
         gap_slot_count: scenario.history_gap_slots,
-        ledger: Default::default(),
+        ledger: scenario.ledger.get_generator_options(),
     };
     generate_history(cache_directory, &options, track_generation(scenario.history_slots))
 }
@@ -201,7 +204,9 @@ pub fn run_devnet(
         &plan.scenario,
         &cache_directory.clone().unwrap_or_else(|| layout.get_cache_directory()),
     )?;
-    let setup = Setup { plan: &plan, layout: &layout, history: &history };
+    let load_tip = |_| HistoryTip::load(&history, layout.get_root()).map(Arc::new);
+    let tip = plan.scenario.ledger.get_first_slot().map(load_tip).transpose()?;
+    let setup = Setup { plan: &plan, layout: &layout, history: &history, tip: tip.as_deref() };
     let processes = plan.processes.iter().filter(|process| process.host_index == host_index);
     let members =
         processes.map(|process| Ok((process.index, Member::new(setup.build_argv(process)?))));
@@ -244,6 +249,7 @@ pub fn run_devnet(
         progress,
         gap_detector,
         has_missed_slots: false,
+        ledger: tip.map(|tip| (config, tip)),
     };
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let end = tokio::runtime::Builder::new_multi_thread()

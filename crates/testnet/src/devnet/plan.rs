@@ -12,7 +12,7 @@ use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::PeerId;
 use cassowary_types::{Slot, ValidatorIndex};
 
-use super::scenario::{FaultKind, NodeClass, Role, Scenario};
+use super::scenario::{FaultKind, NodeClass, OperationLoad, Role, Scenario};
 use super::schedule::{ScheduledFault, build_schedule};
 
 const DEFAULT_BOOT_NODE_COUNT: usize = 4;
@@ -110,6 +110,9 @@ impl Plan {
         }
         plan.duplicate_keys()?;
         plan.faults = build_schedule(&plan)?;
+        for (index, load) in plan.scenario.operations.iter().enumerate() {
+            plan.select_operation_node(load).with_context(|| format!("operation {index}"))?;
+        }
         plan.boot_nodes = plan.select_boot_nodes().context("boot_nodes")?;
         Ok(plan)
     }
@@ -306,6 +309,18 @@ impl Plan {
 
     pub fn derive_peer_id(&self, process: &ProcessPlan) -> PeerId {
         derive_peer_id(self.derive_node_key(process))
+    }
+
+    /// A validator that the history has added runs where its index, modulo the genesis count, does.
+    pub fn is_hosted_by(&self, process: &ProcessPlan, validator: u64) -> bool {
+        process.validators.contains(&((validator % self.scenario.validators as u64) as u32))
+    }
+
+    /// Returns the index of the process to which `load` is submitted.
+    pub fn select_operation_node(&self, load: &OperationLoad) -> anyhow::Result<usize> {
+        let indices = self.select_processes(&[load.node.clone().unwrap_or("all".into())])?;
+        let mut nodes = indices.into_iter().filter(|index| self.processes[*index].is_honest_node());
+        nodes.next().context("node selects no honest node")
     }
 
     /// Returns false for `offline_share` of the validators, which are evenly spaced.

@@ -27,6 +27,8 @@ struct Bars {
 pub struct Progress {
     statuses: BTreeMap<usize, StatusSample>,
     banned_peer_count: usize,
+    /// The activated and the exited validators of the first and the latest finalized state.
+    validator_counts: Option<[[u64; 2]; 2]>,
     next_line_slot: u64,
     bars: Option<Bars>,
 }
@@ -74,6 +76,10 @@ impl Progress {
             Observation::Exited(_) | Observation::Unreachable => {
                 _ = self.statuses.remove(&record.process)
             }
+            Observation::Ledger(sample) => {
+                let counts = [sample.activated_count, sample.exited_count];
+                self.validator_counts.get_or_insert([counts; 2])[1] = counts;
+            }
             Observation::Ban { .. } => self.banned_peer_count += 1,
             _ => {}
         }
@@ -91,6 +97,10 @@ impl Progress {
                 heads.iter().collect::<HashSet<_>>().len(),
                 finalized.epoch
             );
+        }
+        if let Some([first, latest]) = self.validator_counts {
+            let [joined, left] = [0, 1].map(|index| latest[index].saturating_sub(first[index]));
+            text += &format!("; validators: {joined} joined, {left} left");
         }
         text
     }

@@ -8,11 +8,12 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
-use cassowary_storage::{HISTORY_DIRECTORY, KeyStore, ValidatorKey};
+use cassowary_storage::{HISTORY_DIRECTORY, KeyStore};
 use cassowary_types::Checkpoint;
 use clap::ValueEnum;
 
 use super::layout::Layout;
+use super::ledger::HistoryTip;
 use super::plan::{Plan, ProcessPlan, parse_loopback_ip};
 use super::scenario::Role;
 use crate::generator::GeneratedHistory;
@@ -24,6 +25,8 @@ pub struct Setup<'a> {
     pub plan: &'a Plan,
     pub layout: &'a Layout,
     pub history: &'a GeneratedHistory,
+    /// `None` if the network stays at chain version 1.
+    pub tip: Option<&'a HistoryTip>,
 }
 
 fn format_path(path: &Path) -> String {
@@ -65,19 +68,18 @@ impl Setup<'_> {
             let secret_key = derive_builder_secret_key(scenario.seed, builder_index);
             BuilderKey { builder_index, secret_key }
                 .save(&self.layout.get_builder_key_file(process), config)?;
-        } else if process.is_honest_node() && !process.validators.is_empty() {
-            let create_key = |index: u32| ValidatorKey {
-                index,
-                secret_key: derive_secret_key(scenario.seed, index.into()),
+        } else if process.is_honest_node() {
+            let create_key =
+                |index: u32| (Some(index), derive_secret_key(scenario.seed, index.into()));
+            let indices = process.validators.clone().filter(|index| self.plan.is_online(*index));
+            let keys = match self.tip {
+                Some(tip) => tip.list_keys(self.plan, process),
+                None => indices.map(create_key).collect(),
             };
-            let keys = process.validators.clone().filter(|index| self.plan.is_online(*index));
-            let keys = keys.map(create_key).collect();
-            KeyStore::create_directory_with_marker(
-                &keys_directory,
-                config,
-                keys,
-                scenario.history_slots,
-            )?;
+            if !keys.is_empty() || !process.validators.is_empty() {
+                let first_slot = scenario.history_slots;
+                KeyStore::create_directory_with_marker(&keys_directory, config, keys, first_slot)?;
+            }
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use cassowary_api::client::ApiClient;
-use cassowary_types::{Timestamp, read_system_time};
+use cassowary_types::{NetworkConfig, Timestamp, read_system_time};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Signal};
 use serde_json::json;
@@ -21,6 +21,7 @@ use super::clients::LightClients;
 use super::disk::FaultedDirectories;
 use super::gap_detector::GapDetector;
 use super::layout::{Layout, write_json};
+use super::ledger::{HistoryTip, LedgerClient};
 use super::observations::read_new_observations;
 use super::plan::Plan;
 use super::process::{HostMeter, Process, read_usage};
@@ -74,6 +75,8 @@ pub struct Supervisor {
     pub progress: Progress,
     pub gap_detector: GapDetector,
     pub has_missed_slots: bool,
+    /// What the clients of a scenario with chain version 2 need.
+    pub ledger: Option<(NetworkConfig, Arc<HistoryTip>)>,
 }
 
 /// The clients of the nodes. They stop when the value is dropped.
@@ -228,6 +231,21 @@ impl Supervisor {
                 let load =
                     LightClients::new(plan.clone(), create_client()?, sink.clone(), start_time);
                 clients.tasks.spawn(load.run());
+            }
+            if let Some((config, tip)) = self.ledger.clone() {
+                let mut nodes =
+                    self.members.keys().filter(|it| plan.processes[**it].is_honest_node());
+                let is_auditor = nodes.next() == Some(&index);
+                let (plan, client, sink) = (plan.clone(), create_client()?, sink.clone());
+                let client = LedgerClient { plan, config, tip, client, sink };
+                clients.tasks.spawn(async move {
+                    let audit = async {
+                        if is_auditor {
+                            client.audit_supply().await;
+                        }
+                    };
+                    tokio::join!(client.submit_operations(), audit);
+                });
             }
             let recorder = Recorder {
                 plan: plan.clone(),

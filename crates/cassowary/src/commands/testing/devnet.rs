@@ -154,6 +154,9 @@ impl Arguments {
         {
             count.into_iter().for_each(|count| scenario.set_count(role, count));
         }
+        if self.scenario.is_none() {
+            scenario.add_default_ledger();
+        }
         scenario.validate()?;
         if self.scenario.is_none() && self.hostile.is_none() && !scenario.has_attackable_backfill()
         {

@@ -287,7 +287,7 @@ pub fn measure_routes(
     let history = obtain_history(&plan.scenario, backfill.cache_directory)?;
     let layout = Layout::new(backfill.work_directory)?;
     let lock = layout.reset()?;
-    let setup = Setup { plan: &plan, layout: &layout, history: &history };
+    let setup = Setup { plan: &plan, layout: &layout, history: &history, tip: None };
     plan.processes.iter().try_for_each(|process| setup.create_directories(process))?;
     if routes.contains(&VERIFY_HISTORY) {
         history.copy_data_directory(&layout.get_root().join(STOPPED_DIRECTORY))?;

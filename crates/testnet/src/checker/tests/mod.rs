@@ -3,6 +3,7 @@
 mod builders;
 mod coverage;
 mod figures;
+mod ledger;
 
 use cassowary_types::{BeaconBlockHeader, Checkpoint, Head, PayloadStatus, Root, TreeHash};
 

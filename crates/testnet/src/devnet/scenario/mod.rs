@@ -2,6 +2,7 @@
 
 mod class;
 mod fault;
+mod ledger;
 mod link;
 mod load;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::class::{NodeClass, Role};
 pub use self::fault::{DiskState, Fault, FaultKind, KeysState, MIN_PROPOSAL_PAUSE_SLOTS};
+pub use self::ledger::{Ledger, OperationKind, OperationLoad};
 pub use self::load::{LightClientLoad, PayloadLoad, Sites, VoteLoad};
 use crate::generator::BUILDER_COUNT;
 
@@ -50,12 +52,15 @@ pub struct Scenario {
     pub payloads: PayloadLoad,
     pub votes: VoteLoad,
     pub sites: Sites,
+    pub ledger: Ledger,
     pub recording: Recording,
     pub checks: Checks,
     #[serde(rename = "class")]
     pub classes: Vec<NodeClass>,
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(rename = "operation")]
+    pub operations: Vec<OperationLoad>,
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
 }
@@ -116,6 +121,7 @@ impl Default for Scenario {
             payloads: PayloadLoad::default(),
             votes: VoteLoad::default(),
             sites: Sites::default(),
+            ledger: Ledger::default(),
             recording: Recording::default(),
             checks: Checks::default(),
             classes: vec![
@@ -125,6 +131,7 @@ impl Default for Scenario {
                 NodeClass::new(Role::Joiner, 2),
             ],
             faults: Vec::new(),
+            operations: Vec::new(),
             phases: Vec::new(),
         }
     }
@@ -228,6 +235,7 @@ impl Scenario {
         for Phase { name, slots: [first, last] } in &self.phases {
             ensure!(first <= last, "phase {name:?}: slots is [{first}, {last}], which decreases");
         }
+        self.validate_operations()?;
         self.validate_classes()
     }
 
