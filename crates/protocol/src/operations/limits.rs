@@ -1,6 +1,6 @@
 //! Limits of the operation pool.
 
-use cassowary_types::{Epoch, Slot};
+use cassowary_types::Slot;
 
 /// Pooled operations: 128 full blocks.
 pub const MAX_POOLED_OPERATIONS: usize = 4096;
@@ -23,5 +23,3 @@ pub const MAX_REFUSALS_PER_POLL: usize = 64;
 pub const MAX_RECENT_BYTES: usize = 2 * 1024 * 1024;
 /// A client's repeated submission is published again after this many slots.
 pub const REPUBLICATION_SLOTS: Slot = 8;
-/// A signature of the wrong upgrade bans its sender only this far from every upgrade.
-pub const UPGRADE_TOLERANCE_EPOCHS: Epoch = 2;

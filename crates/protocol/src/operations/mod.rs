@@ -9,7 +9,7 @@ mod pool;
 mod tests;
 mod unverified;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, LedgerError, admit_operation, select_operations};
@@ -51,6 +51,8 @@ pub struct Operations {
     /// The schedule digest under which the pooled signatures are valid.
     digest: Root,
     unverified: UnverifiedOperations,
+    /// The peers that have sent an invalid operation in this slot. Their further ones are dropped.
+    muted_peers: BTreeSet<PeerId>,
     verifications: JobQueue<Verification>,
     deposit_checks: JobQueue<()>,
     /// Imported blocks with operations, oldest first.
@@ -76,7 +78,7 @@ fn publish_operation(operation: &SignedOperation, context: &mut Context) {
 
 impl Operations {
     /// Empties the pool after an upgrade, which invalidates its signatures. Fails while the head and the
-    /// clock are in different upgrades: peers would take this node's forwarding for forgery.
+    /// clock are in different upgrades: no block could include what the head accepts.
     fn check_upgrade(&mut self, chain: &Chain, now: Timestamp) -> Result<(), OperationRefusal> {
         let digest = get_head_digest(chain);
         if std::mem::replace(&mut self.digest, digest) != digest {
@@ -88,7 +90,9 @@ impl Operations {
 
     /// Queues an operation whose signatures are unverified. `poll` publishes it if the pool takes it.
     pub fn queue_operation(&mut self, peer: Option<PeerId>, operation: SignedOperation) {
-        self.unverified.push(peer, Arc::new(operation));
+        if peer.is_none_or(|peer| !self.muted_peers.contains(&peer)) {
+            self.unverified.push(peer, Arc::new(operation));
+        }
     }
 
     /// Pools and publishes a client's operation, which has passed `admit_operation` under the schedule
@@ -140,7 +144,7 @@ impl Operations {
                         Ok(Verification { origin, operation: operation.clone(), digest, result })
                     });
                 }
-                Err(refusal) => self.handle_refusal(chain, origin, refusal, context),
+                Err(refusal) => self.handle_refusal(origin, refusal, context),
             }
         }
         Ok(())
@@ -151,31 +155,23 @@ impl Operations {
         let result = (result.map_err(OperationRefusal::from))
             .and_then(|()| self.submit_operation(chain, (operation, digest), context));
         if let Err(refusal) = result {
-            self.handle_refusal(chain, origin, refusal, context);
+            self.handle_refusal(origin, refusal, context);
         }
     }
 
-    fn handle_refusal(
-        &mut self,
-        chain: &Chain,
-        origin: Origin,
-        refusal: OperationRefusal,
-        context: &mut Context,
-    ) {
-        let (schedule, epoch) = (&chain.get_config().schedule, get_clock_epoch(chain, context.now));
-        let is_near_upgrade = schedule.get_digest(epoch.saturating_sub(UPGRADE_TOLERANCE_EPOCHS))
-            != schedule.get_digest(epoch.saturating_add(UPGRADE_TOLERANCE_EPOCHS));
+    fn handle_refusal(&mut self, origin: Origin, refusal: OperationRefusal, context: &mut Context) {
         let (Some(peer), OperationRefusal::Ledger(error)) = (origin, refusal) else {
             return count_outcome("ignored");
         };
-        if error.is_always_invalid() || (error == LedgerError::InvalidSignature && !is_near_upgrade)
-        {
-            count_outcome("invalid");
-            self.unverified.remove_origin(origin);
+        if error.is_always_invalid() {
             context.report_peer(peer, Offense::InvalidData, format!("invalid operation: {error}"));
-        } else {
-            count_outcome("ignored");
+        } else if error != LedgerError::InvalidSignature {
+            return count_outcome("ignored");
         }
+        // A signature can be valid under another upgrade, and neither clock is known to be right.
+        count_outcome("invalid");
+        self.unverified.remove_origin(origin);
+        self.muted_peers.insert(peer);
     }
 
     pub fn take_jobs(&mut self) -> impl Iterator<Item = DiskJob> + use<> {
@@ -205,6 +201,7 @@ impl Operations {
     pub fn refresh(&mut self, chain: &Chain, now: Timestamp) -> Result<(), StorageError> {
         let state = chain.get_head_state();
         _ = self.check_upgrade(chain, now);
+        self.muted_peers.clear();
         let successors = self.pool.prune(state);
         // Each slot retries them, since one can need another that is not yet included again.
         let orphaned_blocks = (self.recent_blocks.iter())

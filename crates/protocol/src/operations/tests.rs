@@ -195,7 +195,7 @@ fn free_operations_need_a_new_subject_and_leave_half_of_a_block() {
 }
 
 #[test]
-fn gossip_is_forwarded_after_its_job_and_a_forgery_costs_one_verification() {
+fn gossip_is_forwarded_after_its_job_and_a_forger_costs_one_verification_a_slot() {
     let mut fixture = Fixture::new(2);
     let valid = [0, 1].map(|nonce| fixture.sign_transfer(0, nonce, MIN_FEE));
     for fee in MIN_FEE..MIN_FEE + 100 {
@@ -209,8 +209,19 @@ fn gossip_is_forwarded_after_its_job_and_a_forgery_costs_one_verification() {
         fixture.operations.queue_operation(Some(PEERS[1]), operation.clone());
     }
     assert_eq!(fixture.run_jobs(), 3);
-    assert_eq!(fixture.list_reported_peers(), [PEERS[0]]);
+    assert_eq!(fixture.list_reported_peers(), []);
     assert_eq!(fixture.take_published(), valid);
+
+    let operation = fixture.sign_transfer(1, 0, MIN_FEE);
+    for (slot, expected_job_count) in [(1, 0), (2, 1)] {
+        fixture.operations.queue_operation(Some(PEERS[0]), operation.clone());
+        assert_eq!(fixture.run_jobs(), expected_job_count);
+        fixture.add_block(slot, Vec::new());
+    }
+    // No state accepts an amount of 0.
+    fixture.operations.queue_operation(Some(PEERS[0]), fixture.sign_amount(1, 1, MIN_FEE, 0));
+    fixture.run_jobs();
+    assert_eq!(fixture.list_reported_peers(), [PEERS[0]]);
 }
 
 #[test]
