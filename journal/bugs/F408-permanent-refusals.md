@@ -15,6 +15,8 @@ A rule by the head would also have refused for good a client that races an epoch
 
 The follower's requests depend on the node's latest updates, so for it only a period's update that it cannot do without is permanent.
 
-An unknown root keeps 503, since its block may be in transit or beyond a partition.
+**Old blocks by root** could not get a code of their own: the node could not tell such a root from one in transit or beyond a partition, which must keep 503. So the lookup now finds them.
+Scanning all stored roots for each request would delay builders, which poll for blocks that have not arrived. An index of 16-bit fingerprints has one false match in 65,536 blocks, and each lookup extends it by a
+bounded amount. Peers' lookups of checkpoints do not use it. An unknown *state* root has no index, and keeps 503.
 
 **Tests.** `state_is_gone_once_it_can_become_neither_the_head_nor_finalized`, `request_that_is_refused_for_good_is_not_repeated`, `records_are_requested_again_unless_they_are_gone`.

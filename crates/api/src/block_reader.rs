@@ -77,7 +77,7 @@ impl<'a> BlockReader<'a> {
         if let Some(location) = self.locate_stored_root(root) {
             return Ok(location);
         }
-        let slot = self.server.history.find_block_slot(root);
+        let slot = self.server.history.search_block_slot(root);
         Ok(BlockLocation::in_history(slot.map_err(|error| convert_root_error(error, root))?))
     }
 
@@ -310,7 +310,7 @@ impl<'a> BlockReader<'a> {
     }
 }
 
-/// No node can prove that a root names no block: it may be an old block's, or one on another side
+/// No node can prove that a root names no block: it may be in transit, or on another side
 /// of a partition.
 const UNKNOWN_CHECKPOINT_CAUSE: &str = "it holds no checkpoint with this block root. The root may be mistyped, \
     of another network, of a block that is no checkpoint, or outside the node's history";
@@ -320,7 +320,7 @@ fn convert_root_error(error: HistoryError, root: Root) -> ApiError {
         _ if root.is_zero() => ApiError::NotFound("no block has the zero root".into()),
         HistoryError::NotFound(_) => ApiError::NotHeld {
             subject: format!("block {root}"),
-            cause: "the root is of no checkpoint or recent block that it holds; give the slot of an old block",
+            cause: "it holds no block with this root",
         },
         error => ApiError::from_history(error, format_args!("block {root}")),
     }

@@ -211,11 +211,22 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn refusal_of_peers_counts_only_after_the_source_has_ended() {
-        let refuse = async || Err::<(), _>(CheckpointError::Cancelled.into());
+        let request_count = std::cell::Cell::new(0);
+        let refuse = async || {
+            request_count.set(request_count.get() + 1);
+            Err::<(), _>(CheckpointError::Cancelled.into())
+        };
         let is_refusal_final = AtomicBool::new(false);
         let mut download = std::pin::pin!(retry_until_source_ends(refuse, &is_refusal_final));
-        tokio::time::timeout(Duration::from_secs(600), &mut download).await.unwrap_err();
+        tokio::time::timeout(PEER_RETRY_DELAY * 21 / 2, &mut download).await.unwrap_err();
+        assert_eq!(request_count.get(), 11);
         is_refusal_final.store(true, Ordering::Relaxed);
-        download.await.unwrap_err();
+        assert!(matches!(download.await, Err(NodeError::Checkpoint(CheckpointError::Cancelled))));
+        assert_eq!(request_count.get(), 12);
+
+        let fail =
+            async || Err::<(), _>(cassowary_storage::StorageError::Damaged("state".into()).into());
+        let result = retry_until_source_ends(fail, &AtomicBool::new(false)).await;
+        assert!(matches!(result, Err(NodeError::Storage(_))), "another error must end the retries");
     }
 }

@@ -509,12 +509,6 @@ fn a_proposal_is_dropped_once_it_has_waited_over_16_slots_for_its_record() {
 }
 
 #[test]
-#[should_panic(expected = "the reported head has stopped")]
-fn the_reported_head_advances_while_the_disk_stalls() {
-    assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");
-}
-
-#[test]
 fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
     let mut harness = Harness::new(0);
     let parent_status = PayloadStatus::Empty;
@@ -573,4 +567,15 @@ fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
     harness.receive_gossip(Topic::Payload, &forged_envelope);
     harness.run_jobs().unwrap();
     assert_eq!(harness.recorder.offenses, [Offense::InvalidData]);
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the reported head has stopped")]
+    fn the_reported_head_advances_while_the_disk_stalls() {
+        assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");
+    }
 }

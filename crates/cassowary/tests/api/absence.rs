@@ -118,7 +118,7 @@ async fn only_the_finalized_chain_proves_absence() {
 }
 
 #[tokio::test]
-async fn old_data_without_an_index_or_beyond_the_retention_is_not_denied() {
+async fn old_block_is_found_by_its_root_and_data_beyond_the_retention_is_gone() {
     let mut builder = create_chain_builder(SLOTS_PER_PERIOD + 500);
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let slots = (1..SLOTS_PER_PERIOD + 500)
@@ -129,9 +129,12 @@ async fn old_data_without_an_index_or_beyond_the_retention_is_not_denied() {
     let mut node = TestNode::start(builder.get_config(), anchor, true).await;
     (0..=33).for_each(|index| node.backfill_chunk(holder, index));
     assert_eq!(node.get_json("/eth/v1/beacon/headers/5").await["data"]["root"], json!(root));
-    for path in [&format!("headers?parent_root={root}"), &format!("headers/{root}")] {
-        assert_not_yet_verified(&node, &format!("/eth/v1/beacon/{path}")).await;
-    }
+    let header = node.get_json(&format!("/eth/v1/beacon/headers/{root}")).await;
+    assert_eq!(header["data"]["header"]["message"]["slot"], "5");
+    let children = node.get_json(&format!("/eth/v1/beacon/headers?parent_root={root}")).await;
+    assert_eq!(children["data"][0]["header"]["message"]["slot"], "6");
+    let path = format!("/eth/v1/beacon/light_client/bootstrap/{root}");
+    assert_eq!(node.get_error(&path).await.0, 404);
     for path in ["execution_payload_envelopes/5", "states/5/validators"] {
         assert_gone(&node, &format!("/eth/v1/beacon/{path}")).await;
     }

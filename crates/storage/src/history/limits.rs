@@ -8,3 +8,5 @@ pub const CHUNK_INDEX_CACHE_SIZE: usize = 8192;
 pub const TRUSTED_STATE_CACHE_SIZE: usize = 32;
 /// Slots before the anchor whose payloads `PayloadRetention::Auto` backfills.
 pub const AUTO_PAYLOAD_BACKFILL_SLOTS: u64 = 8192;
+/// Parts that one lookup of an old block adds to the index of roots, which bounds its time.
+pub const MAX_INDEXED_PARTS_PER_LOOKUP: usize = if cfg!(test) { 2 } else { 512 };

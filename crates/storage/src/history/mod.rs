@@ -18,6 +18,7 @@ mod policy;
 mod proof;
 mod reader;
 mod retention;
+mod root_index;
 mod roots;
 mod scrub;
 mod snapshot;

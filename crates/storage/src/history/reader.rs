@@ -78,6 +78,17 @@ impl HistoryReader {
         self.0.get_snapshot().prove_slots(start_slot..end_slot, trusted_root)
     }
 
+    /// Returns the slot of any stored block. After a start, an old one can take several calls, all but the
+    /// last of which fail with `NotYetVerified`.
+    pub fn search_block_slot(&self, root: Root) -> Result<Slot, HistoryError> {
+        self.find_block_slot(root).or_else(|error| match error {
+            HistoryError::NotFound(_) | HistoryError::NotYetVerified => {
+                self.0.get_snapshot().search_old_blocks(root)?.ok_or(error)
+            }
+            error => Err(error),
+        })
+    }
+
     /// Returns the slot of a finalized checkpoint block, or of a block of the last 8,192 slots.
     pub fn find_block_slot(&self, root: Root) -> Result<Slot, HistoryError> {
         let snapshot = self.0.get_snapshot();

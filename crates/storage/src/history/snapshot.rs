@@ -17,6 +17,7 @@ use super::manifest::{Item, Location, Part};
 use super::open_chunk::OpenChunk;
 use super::policy::ItemKey;
 use super::proof::TrustedState;
+use super::root_index::RootIndex;
 use super::{HistoryCoverage, HistoryError, accept_unavailable};
 use crate::{Disk, PayloadStore, StorageError};
 
@@ -32,6 +33,7 @@ pub struct Shared {
     pub block_indices: Cache<PartKey, ChunkIndex>,
     /// By the roots of the checkpoint and of the anchor whose chain has it.
     pub trusted_states: Cache<[Root; 2], TrustedState>,
+    pub root_index: RootIndex,
     /// Damaged items found since the store was opened.
     pub withdrawn_count: AtomicU64,
 }
@@ -57,6 +59,7 @@ impl Shared {
             record_indices: Cache::new("chunk_index", CHUNK_INDEX_CACHE_SIZE),
             block_indices: Cache::new("block_index", CHUNK_INDEX_CACHE_SIZE),
             trusted_states: Cache::new("trusted_state", TRUSTED_STATE_CACHE_SIZE),
+            root_index: RootIndex::default(),
             withdrawn_count: AtomicU64::new(0),
         }
     }

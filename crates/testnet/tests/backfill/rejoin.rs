@@ -69,8 +69,10 @@ fn rejoin_keeps_the_unfinalized_payloads_that_peers_have_pruned() {
 #[test]
 fn last_kept_payload_of_a_chunk_is_served_without_history_slots() {
     let node = rejoin_archive(Some(0), iter_unfinalized_blocks(256));
-    node.reader.get_payload(254).unwrap();
-    node.reader.get_payload(255).unwrap();
+    for slot in [254, 255] {
+        let expected = &*FIXTURE.blocks[&slot].envelope;
+        assert!(node.reader.get_payload(slot).unwrap() == *expected, "slot {slot}");
+    }
 }
 
 #[test]

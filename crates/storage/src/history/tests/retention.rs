@@ -300,18 +300,6 @@ fn join_chunk_keeps_its_records_after_a_distant_rejoin() {
 }
 
 #[test]
-#[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
-fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
-    let options =
-        HistoryOptions { history_slots: Some(8300), payload_retention: PayloadRetention::Slots(0) };
-    let mut store = CHAIN.open_store(Arc::default(), options);
-    store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
-    backfill(&mut store, &HOLDER).unwrap();
-    assert!(store.get_reader().get_coverage().is_verified(8200));
-    CHAIN.check_record(&store.get_reader(), 8200, 8224);
-}
-
-#[test]
 fn join_chunk_keeps_its_records_after_one_finalization_of_over_a_period() {
     // In the first sequence, only the source has the block roots of slots 8,161 to 8,191.
     for slots in [[8100, 8160, 24_600], [8100, 8210, 24_600]] {
@@ -433,4 +421,23 @@ fn lower_retention_deletes_payloads_before_its_first_write() {
     let reader = CHAIN.open_store(disk.clone(), apply_retention(&disk, retention)).get_reader();
     assert!(reader.get_coverage().is_complete());
     assert_eq!(reader.0.withdrawn_count.load(std::sync::atomic::Ordering::Relaxed), 0);
+}
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
+    fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
+        let options = HistoryOptions {
+            history_slots: Some(8300),
+            payload_retention: PayloadRetention::Slots(0),
+        };
+        let mut store = CHAIN.open_store(Arc::default(), options);
+        store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
+        backfill(&mut store, &HOLDER).unwrap();
+        assert!(store.get_reader().get_coverage().is_verified(8200));
+        CHAIN.check_record(&store.get_reader(), 8200, 8224);
+    }
 }

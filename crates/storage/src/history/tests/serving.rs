@@ -238,3 +238,21 @@ fn blocks_are_served_from_skipped_slots_before_the_first_chunk() {
     assert!(reader.get_blocks(701).unwrap() == HOLDER.get_blocks(701).unwrap());
     assert!(matches!(reader.get_blocks(700), Err(HistoryError::NotYetVerified)));
 }
+
+#[test]
+fn every_block_is_found_by_its_root_once_the_index_has_reached_it() {
+    let reader = CHAIN.create_holder(LAST_SLOT).0.get_reader();
+    let last_old_block = CHAIN.get_block_at(32_900).unwrap();
+    assert!(matches!(reader.find_block_slot(last_old_block.root), Err(HistoryError::NotFound(_))));
+    let is_unfinished = |_: &usize| {
+        matches!(reader.search_block_slot(last_old_block.root), Err(HistoryError::NotYetVerified))
+    };
+    assert!((1..100).contains(&(0..100).take_while(is_unfinished).count()));
+    for built in &CHAIN.blocks {
+        assert_eq!(reader.search_block_slot(built.root).unwrap(), built.header.slot);
+    }
+    // It has the fingerprint of a block.
+    let mut unknown_root = CHAIN.blocks[10].root;
+    unknown_root[31] ^= 1;
+    assert!(matches!(reader.search_block_slot(unknown_root), Err(HistoryError::NotFound(_))));
+}
