@@ -261,6 +261,9 @@ impl Pools {
         );
         let Some(Insertion { is_forwarded, .. }) = insertion else {
             let overflow = self.attestations.get_or_insert_overflow(data.slot);
+            if overflow.count_signers() == 0 {
+                self.digests.remove(&data.slot);
+            }
             return overflow.insert(chain, attestation, &context.shuffling, new_signers);
         };
         chain.add_vote(attestation)?;

@@ -185,8 +185,11 @@ fn assert_equal_views(nodes: &mut [Fixture; 2], context: &str) {
 fn overflow_vote_that_gossip_has_lost_is_repaired() {
     let (mut nodes, [_, losing_data]) = create_nodes_with_tie();
     let flood = build_overlapping_flood(&nodes[0]);
-    for node in &mut nodes {
-        flood.iter().for_each(|vote| _ = node.submit(Topic::Aggregate, vote));
+    flood.iter().for_each(|vote| _ = nodes[0].submit(Topic::Aggregate, vote));
+    for vote in flood.iter().rev() {
+        nodes[1].submit(Topic::Aggregate, vote);
+        // A digest from before the first overflow vote must not stay cached.
+        nodes[1].pools.get_digests(&nodes[1].chain);
     }
     let get_digests =
         |nodes: &mut [Fixture; 2]| nodes.each_mut().map(|it| it.pools.get_digests(&it.chain));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cassowary_storage::StorageError;
-use cassowary_types::hash::hash_parts;
+use cassowary_types::hash::{hash_pair, hash_parts};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{AttestationData, Encode, PayloadAttestationData, Root, Slot};
 
@@ -42,12 +42,17 @@ impl Pools {
         }
         let mut digests = Vec::new();
         for slot in self.get_first_counted_slot()..=self.view_slot {
-            // With overflow votes, blocks and payloads change the digest too.
-            let is_cached = self.attestations.get_overflow(slot).is_none();
-            let cached = self.digests.get(&slot).copied().filter(|_| is_cached);
-            let digest = cached.unwrap_or_else(|| self.compute_digest(chain, slot));
+            let cached = self.digests.get(&slot).copied();
+            let mut digest = cached.unwrap_or_else(|| self.compute_digest(chain, slot));
             if cached.is_none() {
                 self.digests.insert(slot, digest);
+            }
+            // Which votes of a full slot stay in memory depends on their order. Its digest therefore
+            // covers the votes that fork choice counts, in place of the pool's.
+            if let Some(overflow) = self.attestations.get_overflow(slot) {
+                let counted = chain.get_fork_choice().get_slot_vote_digest(slot);
+                digest.digest = hash_pair(digest.digest, counted);
+                digest.signer_count += overflow.count_signers() as u64;
             }
             digests.extend(Some(digest).filter(|digest| digest.signer_count > 0));
         }
@@ -95,28 +100,22 @@ impl Pools {
         Ok(())
     }
 
-    /// Which votes of a full slot stay in memory depends on their order. Its digest therefore covers
-    /// the votes that fork choice counts, in place of the pool's.
+    /// In a slot with overflow votes, the hash covers only the PTC votes.
     fn compute_digest(&self, chain: &Chain, slot: Slot) -> SlotDigest {
+        let is_pool_hashed = self.attestations.get_overflow(slot).is_none();
+        let votes = self.iter_live_votes(chain, slot);
+        let votes = votes.map(|(data, set)| (is_pool_hashed.then(|| data.as_ssz_bytes()), set));
+        let ptc_votes = self.iter_live_ptc_votes(chain, slot);
+        let ptc_votes = ptc_votes.map(|(data, set)| (Some(data.as_ssz_bytes()), set));
         let (mut encoding, mut signer_count) = (Vec::new(), 0);
-        let mut encode_group =
-            |encoding: &mut Vec<u8>, data: Vec<u8>, aggregates: &AggregateSet| {
+        for (data, aggregates) in votes.chain(ptc_votes) {
+            if let Some(data) = data {
                 encoding.push(data.len() as u8);
                 encoding.extend(data);
                 encoding.extend(aggregates.get_signers().encode());
-                signer_count += aggregates.get_signers().count_members() as u64;
-            };
-        for (data, aggregates) in self.iter_live_votes(chain, slot) {
-            encode_group(&mut encoding, data.as_ssz_bytes(), aggregates);
+            }
+            signer_count += aggregates.get_signers().count_members() as u64;
         }
-        let overflow = self.attestations.get_overflow(slot);
-        if overflow.is_some() {
-            encoding = chain.get_fork_choice().get_slot_vote_digest(slot).to_vec();
-        }
-        for (data, aggregates) in self.iter_live_ptc_votes(chain, slot) {
-            encode_group(&mut encoding, data.as_ssz_bytes(), aggregates);
-        }
-        signer_count += overflow.map_or(0, |overflow| overflow.count_signers() as u64);
         SlotDigest { slot, digest: hash_parts(&[&encoding]), signer_count }
     }
 
