@@ -201,11 +201,11 @@ fn crash_between_the_fences_of_the_node_and_its_keys_hides_no_clock_jump() {
     (network.hosts[0].is_paused, network.hosts[0].boot_offset_slots) = (false, -100);
     network.run_steps(24);
     assert_eq!(network.get_state_name(0), "peer_search");
-    // The node's record takes three operations, and the signing record fails.
-    network.hosts[0].directories.keys.fail_after(3);
+    // The node's fence takes two writes of its marker, and the new clocks would be the third.
+    network.hosts[0].markers.fail_after(3);
     network.hosts[0].clock_offset_s = 1;
     network.run_failing_step(0);
-    network.hosts[0].directories.keys.fail_after(u64::MAX);
+    network.hosts[0].markers.fail_after(u64::MAX);
     network.start_node(0);
     network.run_slots(8);
     assert_keys_are_fenced(&network, 0);
