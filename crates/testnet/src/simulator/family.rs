@@ -64,6 +64,10 @@ pub enum Family {
     RecentBackup,
     /// The restores of the families above, from copies of the files. No loss is excused.
     FileRestore,
+    /// Every restart follows a power loss, mostly of all nodes, and some return with a snapshot that leaves no trace.
+    PowerLoss,
+    /// Validator keys move to intact nodes that are stale or cut off. No loss is excused.
+    MovedKeys,
     /// Two publishers with one key crash, have wrong clocks and a lying node, among partitions.
     Publishing,
     /// The faults of another family, while the chain upgrades to version 2 and users start to send operations.
@@ -101,7 +105,10 @@ impl Family {
 
     pub(super) fn has_uneven_hosts(self) -> bool {
         (Self::SiteRestore..=Self::LongAbsence).contains(&self)
-            || matches!(self, Self::RecentBackup | Self::FileRestore)
+            || matches!(
+                self,
+                Self::RecentBackup | Self::FileRestore | Self::PowerLoss | Self::MovedKeys
+            )
     }
 
     pub fn from_seed(seed: u64) -> Self {

@@ -292,11 +292,12 @@ impl Host {
             return Ok(());
         }
         if let Some(crash) = self.crash.take() {
-            self.replace_directories(crash, world);
+            self.replace_directories(crash, world)?;
             self.crash = crash.next_failing_write.map(|failing_write| Crash {
                 failing_write: Some(failing_write),
                 data: Directory::Current,
                 keys: Directory::Current,
+                are_keys_moved: false,
                 next_failing_write: None,
                 ..crash
             });
@@ -306,7 +307,7 @@ impl Host {
         self.handle_result(result, world)
     }
 
-    fn replace_directories(&mut self, crash: Crash, world: &mut World) {
+    fn replace_directories(&mut self, crash: Crash, world: &mut World) -> Result<()> {
         let (backup, network) =
             (self.backup.copy_disks(MemoryDisk::copy_synced), &mut world.network);
         let has_changed_keys = self.is_key_removed != crash.is_key_removed;
@@ -332,10 +333,18 @@ impl Host {
             (crash.keys == Directory::Old, "old_keys_directories"),
             (crash.keys == Directory::Empty, "lost_keys_directories"),
             (crash.is_key_removed, "removed_keys"),
+            (crash.are_keys_moved, "key_moves"),
         ] {
             network.counters.add(name, is_counted.into());
         }
         world.checker.record_directories(self.index, crash.data, crash.keys);
+        if crash.are_keys_moved {
+            self.disks.markers = Arc::default();
+            let (config, machine) = (&world.fixture.config, self.disks.get_machine());
+            KeyStore::create_on_machine(&*self.disks.keys, config, Vec::new(), 0, &machine)?;
+            world.checker.record_key_move(self.index);
+        }
+        Ok(())
     }
 
     fn create_process(&mut self, world: &mut World) -> Result<()> {

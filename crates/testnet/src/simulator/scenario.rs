@@ -119,6 +119,9 @@ pub struct Crash {
     pub keys: Directory,
     /// Whether the next process lacks the first of the host's validator keys.
     pub is_key_removed: bool,
+    /// Whether an empty keys directory stands for that of another node, which has a record and a marker, and to
+    /// which the keys are added.
+    pub are_keys_moved: bool,
     /// A disk that fails after this many writes of the next process, which causes another crash.
     pub next_failing_write: Option<(DiskKind, u64)>,
 }
@@ -132,6 +135,7 @@ impl Crash {
         data: Directory::Current,
         keys: Directory::Current,
         is_key_removed: false,
+        are_keys_moved: false,
         next_failing_write: None,
     };
 }

@@ -262,6 +262,16 @@ fn promises_hold_without_excuses_after_restores_from_copied_files() {
 }
 
 #[test]
+fn promises_hold_after_power_losses_and_snapshots_without_a_trace() {
+    check_seeds(Family::PowerLoss, 0..3, "power_losses traceless_restores");
+}
+
+#[test]
+fn moved_keys_sign_nothing_slashable_and_resume() {
+    check_seeds(Family::MovedKeys, 0..3, "key_moves");
+}
+
+#[test]
 fn every_validator_resumes_after_signing_records_are_lost() {
     check_seeds(Family::LostRecords, 0..3, "lost_keys_directories removed_keys");
 }

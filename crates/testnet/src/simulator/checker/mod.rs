@@ -144,6 +144,12 @@ impl Checker {
         self.history.record_directory(host, data);
     }
 
+    /// `host` is now another node. It owes no earlier report, and every signature of its keys.
+    pub fn record_key_move(&mut self, host: HostIndex) {
+        self.finality.limit_reports(host, Progress::default());
+        self.restarts.forget_reports(host);
+    }
+
     pub fn record_damage(&mut self, host: HostIndex, kind: DiskKind) {
         match kind {
             DiskKind::Chain => {

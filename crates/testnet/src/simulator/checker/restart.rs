@@ -96,6 +96,10 @@ impl RestartChecker {
         }
     }
 
+    pub fn forget_reports(&mut self, host: HostIndex) {
+        (self.hosts[host].head_slot, self.hosts[host].loss_time) = (0, None);
+    }
+
     pub fn record_power_loss(&mut self, host: HostIndex) {
         (self.hosts[host].answer_time, self.hosts[host].is_rebooted) = (None, true);
     }

@@ -204,6 +204,8 @@ impl Generator {
             Family::QuickRestart => self.repeat_restore(4, Self::add_quick_restarts),
             Family::RecentBackup => self.add_hidden_heal(),
             Family::FileRestore => self.add_file_restores(),
+            Family::PowerLoss => self.add_power_losses(),
+            Family::MovedKeys => self.add_key_moves(),
             Family::LostRecords => self.add_lost_records(),
             Family::Blackout if self.random.random_ratio(1, 4) => self.add_permanent_loss(),
             Family::Blackout | Family::LongOutage => self.repeat_restore(1, Self::add_blackout),

@@ -75,7 +75,7 @@ impl Generator {
             boot_node_count: random.random_range(1..=2),
             target_peer_count: if is_sparse { 3 } else { 12 },
             payload_retention: Some(if random.random_ratio(1, 4) { 32 } else { 8192 }),
-            may_leave_assumptions: family != Family::FileRestore,
+            may_leave_assumptions: !matches!(family, Family::FileRestore | Family::MovedKeys),
             has_file_backups: family == Family::FileRestore,
             has_builder: random.random_ratio(1, 4),
             has_timely_blocks: false,
@@ -387,6 +387,44 @@ impl Generator {
             {
                 *keys = Directory::Old;
             }
+        }
+    }
+
+    fn iter_crashes(&mut self) -> impl Iterator<Item = &mut Crash> {
+        self.scenario.faults.iter_mut().filter_map(|(_, fault)| match fault {
+            Fault::Crash(_, crash) => Some(crash),
+            _ => None,
+        })
+    }
+
+    pub(super) fn add_power_losses(&mut self) {
+        let hosts = self.draw_restored_hosts();
+        match self.random.random_range(0..4) {
+            0 => self.add_blackout(HostSet::default()),
+            1 => self.add_blackout(hosts),
+            2 => self.add_stale_peers(hosts),
+            _ => {
+                self.add_site_restore(hosts);
+                self.add_blackout(hosts);
+            }
+        }
+        for crash in self.iter_crashes() {
+            crash.is_power_loss = true;
+            if crash.keys == Directory::Empty {
+                crash.keys = Directory::Old;
+            }
+        }
+    }
+
+    /// A host continues as another node, which has the data of its backup and gets its keys.
+    pub(super) fn add_key_moves(&mut self) {
+        match self.random.random_range(0..3) {
+            0 => self.repeat_restore(2, Self::add_site_restore),
+            1 => self.repeat_restore(1, Self::add_stale_peers),
+            _ => self.repeat_restore(1, Self::add_blackout),
+        }
+        for crash in self.iter_crashes().filter(|crash| crash.keys != Directory::Current) {
+            (crash.keys, crash.are_keys_moved) = (Directory::Empty, true);
         }
     }
 
