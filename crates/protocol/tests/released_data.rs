@@ -58,6 +58,39 @@ fn keys_directory_of_release_0_3_0_keeps_every_key_and_vote() {
     }
 }
 
+/// Each fixture is the keys directory of the only node of a network, killed in slot 175. Half of its 64 keys had
+/// last voted from epoch 4 to 5, and the others from 3 to 4.
+#[test]
+fn keys_directories_of_releases_0_4_0_and_0_5_3_keep_every_key_and_vote() {
+    let directory = unpack_archive(include_bytes!("fixtures/release-0.4.0-and-0.5.3-keys.tar.zst"));
+    for release in ["0.4.0", "0.5.3"] {
+        let path = directory.path().join(release);
+        let config = NetworkConfig::load(&path.join("network.toml")).unwrap();
+        let node_key = std::fs::read(path.join("keys/node-0/node_key")).unwrap();
+        // Each round after the first reads the migrated records.
+        for (source, target, expected_count) in
+            [(2, 5, 0), (3, 5, 32), (4, 5, 0), (3, 6, 32), (4, 7, 64)]
+        {
+            let keys = KeyStore::open_directory(&path.join("keys/node-0"), &config).unwrap();
+            assert_eq!(
+                (keys.get_finality_floor().unwrap().epoch, &keys.get_node_key()[..]),
+                (3, &node_key[..])
+            );
+            let mut keys = keys.validators;
+            assert_eq!(keys.get_last_signed_slot(), Some(176));
+            let [source, target] =
+                [source, target].map(|epoch| Checkpoint { epoch, root: Root::ZERO });
+            let vote = AttestationData { source, target, ..Default::default() };
+            assert_eq!(
+                keys.claim_votes(&vote, &Vec::from_iter(0..64)).len(),
+                expected_count,
+                "{release}"
+            );
+            keys.commit_record().unwrap();
+        }
+    }
+}
+
 #[test]
 fn directories_of_release_0_1_0_open_whole() {
     let directory = unpack_archive(include_bytes!("fixtures/release-0.1.0.tar.zst"));
