@@ -18,9 +18,9 @@ async fn files_that_verify_creates_belong_to_the_owner_of_the_directory() {
     for path in list_paths().chain([directory.clone()]) {
         chown(path, Some(user_id), None).unwrap();
     }
-    std::fs::remove_file(directory.join("manifest")).unwrap();
+    std::fs::remove_file(directory.join("manifest-0")).unwrap();
     workspace.create_command("history verify --data-dir node-0").output().await.unwrap();
-    assert!(directory.join("manifest").exists());
+    assert!(directory.join("manifest-0").exists());
     for path in list_paths() {
         assert_eq!(path.metadata().unwrap().uid(), user_id, "{}", path.display());
     }

@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
-use cassowary_storage::{Disk, HistoryError, HistoryReader};
-use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_storage::{HistoryError, HistoryReader};
 use cassowary_types::{LightClientUpdate, PayloadStatus, Period, Root, Slot, get_period};
 
 use super::finality::FinalityChecker;
@@ -92,7 +91,6 @@ impl HistoryChecker {
         &mut self,
         host: HostIndex,
         reader: &HistoryReader,
-        disk: &dyn Disk,
         finality: &FinalityChecker,
         ledger: &Ledger,
     ) -> Result<Option<Slot>> {
@@ -111,12 +109,10 @@ impl HistoryChecker {
         for slot in
             verified.iter().flat_map(|range| [range.start().wrapping_sub(1), range.end() + 1])
         {
-            // A chunk suffix answers for the node's own finalized blocks outside the verified ranges.
-            if reader.get_record(slot, None).is_ok() {
-                check_suffix_file(&disk.list_files()?, slot)?;
-                check_record(slot, reader, finality, ledger)
-                    .with_context(|| format!("P4: the answer of a chunk suffix for slot {slot}"))?;
-            }
+            ensure!(
+                reader.get_record(slot, None).is_err(),
+                "P4: answered for the unverified slot {slot}"
+            );
         }
         let records = iter_new_slots(&verified, &history.verified)
             .map(|slot| (slot, check_record(slot, reader, finality, ledger)));
@@ -171,17 +167,6 @@ fn find_block(
     Ok((root, Some(finality.find_child_status(root, ledger)?)))
 }
 
-/// Requires among `file_names` a chunk suffix that starts in the chunk of `slot`, at or before `slot`.
-fn check_suffix_file(file_names: &[String], slot: Slot) -> Result<()> {
-    let mut first_slots =
-        file_names.iter().filter_map(|name| name.strip_prefix("chunk-suffix-")?.parse().ok());
-    ensure!(
-        first_slots.any(|first_slot| (slot - slot % SLOTS_PER_CHUNK..=slot).contains(&first_slot)),
-        "P4: answered for the unverified slot {slot}"
-    );
-    Ok(())
-}
-
 fn check_record(
     slot: Slot,
     reader: &HistoryReader,
@@ -223,16 +208,4 @@ fn check_payload(
         }
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn answer_outside_the_verified_ranges_is_a_violation_unless_a_suffix_file_has_its_slot() {
-        let file_names = ["chunk-suffix-300", "anchor-0"].map(String::from);
-        let allowed_slots = (0..1024).filter(|slot| check_suffix_file(&file_names, *slot).is_ok());
-        assert!(allowed_slots.eq(300..512));
-    }
 }

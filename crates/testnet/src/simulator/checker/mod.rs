@@ -194,10 +194,10 @@ impl Checker {
         &mut self,
         host: HostIndex,
         reader: &HistoryReader,
-        disk: &dyn Disk,
+        _disk: &dyn Disk,
     ) -> Result<Option<u64>> {
         match self.honest_hosts.contains(host) {
-            true => self.history.check_coverage(host, reader, disk, &self.finality, &self.ledger),
+            true => self.history.check_coverage(host, reader, &self.finality, &self.ledger),
             false => Ok(None),
         }
     }
