@@ -21,7 +21,10 @@ the root had expired under them. That catches an honest server's chain, but not 
 The finalized epoch alone would expire a running node during a stall, so the age counts from the last epoch in which the node was current. That is written once an epoch, and only while finality is over
 4 epochs old. The check runs before the first import of each epoch, so a paused process cannot be fed a fork before it notices.
 
-An expired node exits. Waiting instead needed a special case in gossip, sync and serving, for a state that only the operator can end.
+An expired start exits. At first a running node did too, but with 100 ms slots the period is under two hours, so a clock step ended the process. It now drops peers' gossip and responses, and resumes if the clock returns.
+
+At first a node also refused a network file whose clock differs from the committed one. Scripts written for 0.5.3 edit `genesis_time`, which no object hashed, and a wrong value is only a wrong clock. The node now warns, and a given
+network file outranks the proven clock in clients too.
 
 `--accept-old-checkpoint` is off by default because it gives up exactly this protection. It restarts a network that was down for longer than the period.
 

@@ -46,3 +46,4 @@ A fixture that 222316e9 wrote pins the old bytes. Blocks full of operations rais
 
 13 nodes with 100 ms slots, of which 15% of the stake lacked the schedule, one node on 0.5.3, and the upgrade's first slot skipped. No node banned another. The late node of this
 release withheld its head 4 slots after the upgrade. Restarted with the schedule on the same disks, both late nodes reported the network's finality after 1.7 s.
+With 60 ms slots on two overloaded cores, and the boot node paused in the first slot, the same steps took 55 slots and 2.8 s.

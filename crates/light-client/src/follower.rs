@@ -169,6 +169,8 @@ pub struct Follower {
     /// Hashes of two successive committees, of which the first is proven. Other networks lack them.
     committee_pair_roots: [Option<Root>; 2],
     is_domain_proven: bool,
+    /// The clock of `config` is the caller's own, and not a server's.
+    is_clock_trusted: bool,
     min_finality_signer_count: usize,
     trust: Trust,
 }
@@ -192,6 +194,7 @@ impl Follower {
             config,
             committee_pair_roots: [hash_committee_pair(&bootstrap), None],
             is_domain_proven: true,
+            is_clock_trusted: true,
             trust: Trust::new(&bootstrap.header.beacon),
             second_committee_root: sibling.map(|root| (second_period, *root)),
             finalized_header: bootstrap.header.beacon,
@@ -211,11 +214,11 @@ impl Follower {
         Self { min_finality_signer_count: MAJORITY_SEAT_COUNT, ..self }
     }
 
-    /// Is for a `genesis_validators_root` that a server has supplied. The same keys can sign for
+    /// Is for a `genesis_validators_root` and a clock that a server has supplied. The same keys can sign for
     /// another network, so no update counts until a majority has signed, in that domain, a state with
     /// the trusted root's committee. Period and finality updates show that; optimistic ones do not.
     pub fn with_unproven_domain(self) -> Self {
-        Self { is_domain_proven: false, ..self }
+        Self { is_domain_proven: false, is_clock_trusted: false, ..self }
     }
 
     /// Returns the block whose `RulesProof` `prove_rules` needs: the trusted one, and then one in each period, since
@@ -237,9 +240,10 @@ impl Follower {
         self.trust.rules.map(|(_, summary)| summary)
     }
 
-    /// Returns `config` with the proven genesis time and slot duration, if the chain commits to them.
+    /// Returns `config` with the proven genesis time and slot duration, if the chain commits to them and the
+    /// follower's configuration came from a server.
     pub fn apply_proven_clock(&self, config: NetworkConfig) -> NetworkConfig {
-        self.trust.apply_clock(config)
+        if self.is_clock_trusted { config } else { self.trust.apply_clock(config) }
     }
 
     /// Fails if the newest header as of the last successful call is older than the trust period. What the follower

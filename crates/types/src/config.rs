@@ -110,9 +110,7 @@ impl NetworkConfig {
         if self.genesis_time > 100_000_000_000 {
             return Err(ConfigError::GenesisTime(self.genesis_time));
         }
-        self.schedule.get_ids().iter().try_for_each(|id| {
-            self.check_clock(&self.schedule.advance_rules(Rules::VERSION_1, id.epoch).parameters)
-        })
+        Ok(())
     }
 
     /// Fails unless a state of `epoch` on this network has `rules`.
@@ -121,11 +119,11 @@ impl NetworkConfig {
         if actual != expected {
             return Err(ConfigError::OtherSchedule { epoch, actual, expected });
         }
-        self.check_clock(&rules.parameters)
+        Ok(())
     }
 
     /// Fails if `parameters` commit to another genesis time or slot duration.
-    fn check_clock(&self, parameters: &Parameters) -> Result<(), ConfigError> {
+    pub fn check_clock(&self, parameters: &Parameters) -> Result<(), ConfigError> {
         for (name, actual, expected) in [
             ("genesis_time", self.genesis_time, parameters.genesis_time),
             ("slot_duration_ms", self.slot_duration_ms, parameters.slot_duration_ms),

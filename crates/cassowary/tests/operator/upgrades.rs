@@ -2,7 +2,7 @@
 
 use cassowary_types::{NetworkConfig, read_system_time};
 
-use crate::fixture::Workspace;
+use crate::fixture::{Workspace, read_log_until};
 
 const SCHEDULE: &str = "upgrade schedule --network net/network.toml";
 const NODE: &str = "node --network net/network.toml --keys-dir net/keys/node-0 --data-dir node-0 \
@@ -45,7 +45,8 @@ async fn schedule_funds_the_builders_once_and_an_invalid_entry_changes_nothing()
     let output = workspace.run_to_success("upgrade show --network net/network.toml").await;
     assert!(output.contains(&config.schedule.get_digest(768).to_string()), "{output}");
     NetworkConfig { slot_duration_ms: 60, ..config }.save(&path).unwrap();
-    assert!(workspace.run_to_failure(NODE).await.contains("the chain commits to 50"));
+    let mut node = workspace.start_node("node-0", "").await;
+    read_log_until(&mut node.log, "the chain commits to 50").await;
 }
 
 #[tokio::test]

@@ -90,7 +90,7 @@ impl Node {
         discard_blocks_of_other_rules(&config, &store);
         let mut chain = Chain::open(config.clone(), store)?;
         let floor_epoch = keys.get_finality_floor().map_or(0, |floor| floor.epoch);
-        let rules = RulesMonitor::new(options.trusted_epoch.max(floor_epoch));
+        let rules = RulesMonitor::new(&chain, options.trusted_epoch.max(floor_epoch), now)?;
         let mut pools = Pools::new();
         let (readiness, keys) = ReadinessMachine::new(&chain, keys, options, now);
         let duties = Duties::new(&chain, &mut pools, keys, now)?;
@@ -131,8 +131,8 @@ impl Node {
 
     /// Returns what the node may report, as of the last `update_head`: nothing while it waits.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        let has_own_rules = self.rules.find_other_rules_slot(self.get_chain()).is_none();
-        (has_own_rules && self.readiness.may_report()).then(|| self.importer.chain.get_snapshot())
+        let is_trusted = self.rules.find_readiness(self.get_chain()).is_none();
+        (is_trusted && self.readiness.may_report()).then(|| self.importer.chain.get_snapshot())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
@@ -212,7 +212,7 @@ impl Node {
         now: Timestamp,
     ) -> Result<(), ProtocolError> {
         self.detect_time_jump(now);
-        self.rules.advance_epoch(&self.importer.chain, now, &mut self.commands)?;
+        self.rules.advance_epoch(&self.importer.chain, now, &mut self.commands);
         self.importer.import_staged(&mut self.commands)?;
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
@@ -223,6 +223,11 @@ impl Node {
             NetworkEvent::PeerDisconnected(peer) => {
                 self.accepted_counts.remove(&peer);
                 self.sync.remove_peer(peer, context);
+            }
+            NetworkEvent::Gossip { id, .. } if self.rules.is_expired() => {
+                context
+                    .commands
+                    .push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
             }
             NetworkEvent::Gossip { id, peer, topic, body } => {
                 let verdict =
@@ -251,6 +256,8 @@ impl Node {
                 context.commands.push(NetworkCommand::Respond { id, result });
             }
             NetworkEvent::Response { id, peer, result } => {
+                let result =
+                    if self.rules.is_expired() { Err(Refusal::Busy.into()) } else { result };
                 self.sync.handle_response((id, peer), result, &mut self.importer, context)?;
             }
             NetworkEvent::ResponseProgress { id, received_bytes } => {
@@ -375,7 +382,7 @@ impl Node {
     /// Runs the timers, fetches and duties that are due at `now`.
     pub fn poll(&mut self, now: Timestamp) -> Result<(), ProtocolError> {
         self.detect_time_jump(now);
-        self.rules.advance_epoch(&self.importer.chain, now, &mut self.commands)?;
+        self.rules.advance_epoch(&self.importer.chain, now, &mut self.commands);
         self.last_poll_time = now;
         self.is_poll_unfinished = false;
         self.importer.import_staged(&mut self.commands)?;

@@ -5,8 +5,8 @@ use cassowary_types::constants::{SLOTS_PER_PERIOD, SYNC_COMMITTEE_SIZE};
 use cassowary_types::p2p::NetworkCommand;
 use cassowary_types::{
     Decode, Domain, EPOCHS_PER_PERIOD, Encode, Epoch, NetworkConfig, Period, RulesProof,
-    SignedRules, Slot, SyncAggregate, Timestamp, TreeHash, get_epoch, get_period, get_start_slot,
-    iter_set_bits,
+    SignedRules, Slot, SyncAggregate, Timestamp, TreeHash, TrustExpired, get_epoch, get_period,
+    get_start_slot, iter_set_bits,
 };
 
 use crate::{Chain, ProtocolError, Readiness, WaitReason};
@@ -20,6 +20,8 @@ pub(super) struct RulesMonitor {
     epoch: Option<Epoch>,
     /// The last epoch in which the node was current, or which it trusts for another reason.
     trusted_epoch: Epoch,
+    /// Set if the node has not been current for the trust period before `epoch`.
+    expiry: Option<TrustExpired>,
     /// The period of the `SignedRules` that this node offers.
     signed_period: Period,
     /// The slot of a header with other rules that a majority of this node's sync committee has signed.
@@ -32,48 +34,76 @@ fn has_majority(aggregate: &SyncAggregate) -> bool {
 }
 
 impl RulesMonitor {
-    pub fn new(trusted_epoch: Epoch) -> Self {
-        Self { trusted_epoch, ..Self::default() }
+    /// Fails if a start at `now` is beyond the trust period.
+    pub fn new(chain: &Chain, trusted_epoch: Epoch, now: Timestamp) -> Result<Self, TrustExpired> {
+        let (config, state) = (chain.get_config(), &chain.get_finalized_anchor().state);
+        let rules = config.schedule.advance_rules(*state.get_rules(), Epoch::MAX);
+        // It acts as a wrong system clock, which readiness handles.
+        if let Err(error) = config.check_clock(&rules.parameters) {
+            tracing::warn!(
+                "{error}; this node uses the former, and light clients without the file the latter"
+            );
+        }
+        let monitor = Self { trusted_epoch, ..Self::default() };
+        monitor.check_trust(chain, get_epoch(config.get_slot_at(now))).map(|()| monitor)
     }
 
-    /// Call it before anything is imported or published at `now`. Fails if the node has not been current for the
-    /// trust period.
+    fn check_trust(&self, chain: &Chain, epoch: Epoch) -> Result<(), TrustExpired> {
+        let anchor = chain.get_finalized_anchor();
+        let trusted_epoch = self.trusted_epoch.max(anchor.checkpoint.epoch);
+        anchor.state.get_trusted_state().check_trust(
+            trusted_epoch,
+            epoch,
+            &chain.get_config().schedule,
+        )
+    }
+
+    /// Nothing that a peer sends may be imported while this holds. It ends if a wrong clock is corrected.
+    pub fn is_expired(&self) -> bool {
+        self.expiry.is_some()
+    }
+
+    /// Call it before anything is imported or published at `now`.
     pub fn advance_epoch(
         &mut self,
         chain: &Chain,
         now: Timestamp,
         commands: &mut Vec<NetworkCommand>,
-    ) -> Result<(), ProtocolError> {
+    ) {
         let config = chain.get_config();
         let epoch = get_epoch(config.get_slot_at(now + config.get_clock_tolerance()));
         if self.epoch == Some(epoch) {
-            return Ok(());
+            return;
         }
-        let anchor = chain.get_finalized_anchor();
-        let trusted_epoch = self.trusted_epoch.max(anchor.checkpoint.epoch);
-        anchor.state.get_trusted_state().check_trust(trusted_epoch, epoch, &config.schedule)?;
+        let was_expired = self.is_expired();
+        self.expiry = self.check_trust(chain, epoch).err();
+        if let Some(expiry) = self.expiry.filter(|_| !was_expired) {
+            tracing::error!("{}", ProtocolError::from(expiry));
+        }
         // No schedule can differ before period 1.
         if self.epoch.replace(epoch).max(Some(epoch)) >= Some(EPOCHS_PER_PERIOD - 1) {
             commands.push(NetworkCommand::SetEpoch(epoch));
         }
-        Ok(())
     }
 
-    /// Renews the trust of a node that has caught up. Returns false instead if the majority has other rules.
+    /// Renews the trust of a node that has caught up. Returns false instead if it must wait.
     pub fn record_current(&mut self, chain: &Chain) -> bool {
-        let has_own_rules = self.find_other_rules_slot(chain).is_none();
-        let epoch = self.epoch.filter(|_| has_own_rules).unwrap_or(0);
-        self.trusted_epoch = self.trusted_epoch.max(epoch);
-        has_own_rules
+        let is_current = self.find_readiness(chain).is_none();
+        self.trusted_epoch = self.trusted_epoch.max(self.epoch.filter(|_| is_current).unwrap_or(0));
+        is_current
     }
 
+    /// Returns why the node neither reports nor signs, whatever else it has seen.
     pub fn find_readiness(&self, chain: &Chain) -> Option<Readiness> {
-        let reason = WaitReason::OtherRules { slot: self.find_other_rules_slot(chain)? };
+        let reason = match self.expiry {
+            Some(TrustExpired { expiry_epoch, .. }) => WaitReason::TrustExpired { expiry_epoch },
+            None => WaitReason::OtherRules { slot: self.find_other_rules_slot(chain)? },
+        };
         Some(Readiness::Waiting { reason, stake: Default::default() })
     }
 
-    /// The node neither reports nor signs while this is set. Its own later finality refutes it.
-    pub fn find_other_rules_slot(&self, chain: &Chain) -> Option<Slot> {
+    /// The node's own later finality refutes it.
+    fn find_other_rules_slot(&self, chain: &Chain) -> Option<Slot> {
         self.other_rules_slot.filter(|slot| *slot > get_start_slot(chain.get_finalized().epoch))
     }
 

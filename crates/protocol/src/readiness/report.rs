@@ -32,6 +32,8 @@ pub enum WaitReason {
     Chain,
     /// A majority of the node's sync committee has signed a block of `slot` with other rules.
     OtherRules { slot: Slot },
+    /// The node has not been current for the trust period, and imports nothing.
+    TrustExpired { expiry_epoch: Epoch },
     /// The node's own records, or a chain with majority votes, reach `slot`.
     ClockBehind { slot: Slot },
     /// The clock differs from every peer's. `offset_slots` is its lead on the nearest one.
@@ -76,6 +78,7 @@ impl WaitReason {
         match self {
             Self::Chain => "chain",
             Self::OtherRules { .. } => "other_rules",
+            Self::TrustExpired { .. } => "trust_expired",
             Self::ClockBehind { .. } | Self::EarlyBlocks => "clock_behind",
             Self::Evidence => "evidence",
             Self::ClockMismatch { .. } => "clock_mismatch",
@@ -96,6 +99,11 @@ impl fmt::Display for WaitReason {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Chain => write!(formatter, "waiting for the chain to load"),
+            Self::TrustExpired { expiry_epoch } => write!(
+                formatter,
+                "the trust period ended with epoch {expiry_epoch}; if the clock is right, restart with a recent \
+                 --checkpoint"
+            ),
             Self::OtherRules { slot } => write!(
                 formatter,
                 "a majority has signed a block of slot {slot} under another schedule; restart with the \

@@ -208,10 +208,20 @@ fn trust_expires_only_while_the_node_is_not_current() {
     let mut node = open_node(config, &disk, UPGRADE_SLOT, 0).unwrap();
     let pause_slot = get_start_slot(expiry_epoch + 5);
     poll_slots(&mut node, UPGRADE_SLOT..pause_slot).unwrap();
-    // After a pause, nothing is imported before the check.
-    let now = config.get_slot_start(pause_slot + get_start_slot(TRUST_PERIOD_EPOCHS));
-    let result = node.handle_event(NetworkEvent::PeerConnected(get_peer(0)), now);
-    assert!(matches!(result, Err(ProtocolError::TrustExpired(_))), "{result:?}");
+    let built = build_blocks(&mut create_builder(true), [UPGRADE_SLOT].into_iter()).remove(0);
+    // A pause or a wrong clock, which is then corrected.
+    let late_slot = pause_slot + get_start_slot(TRUST_PERIOD_EPOCHS);
+    for (slot, is_expired) in [(late_slot, true), (pause_slot, false)] {
+        let (id, peer, body) = (MessageId(0), get_peer(0), built.block.as_ssz_bytes().into());
+        let event = NetworkEvent::Gossip { id, peer, topic: Topic::Block, body };
+        node.handle_event(event, config.get_slot_start(slot)).unwrap();
+        poll_slots(&mut node, slot..slot + 20).unwrap();
+        assert_eq!(node.get_chain().has_block(built.root), !is_expired);
+        let readiness = node.get_readiness();
+        let is_waiting =
+            matches!(readiness, Readiness::Waiting { reason: WaitReason::TrustExpired { .. }, .. });
+        assert_eq!(is_waiting, is_expired, "{readiness:?}");
+    }
 }
 
 #[test]

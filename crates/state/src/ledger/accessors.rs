@@ -55,7 +55,7 @@ impl BeaconState {
         }
     }
 
-    /// Fails if the schedule or the clock of `config` contradicts this state.
+    /// Fails if the schedule of `config` contradicts this state.
     pub fn check_config(&self, config: &NetworkConfig) -> Result<(), ConfigError> {
         config.check_rules(self.get_rules(), self.get_epoch())
     }
