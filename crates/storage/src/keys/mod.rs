@@ -45,8 +45,14 @@ pub struct ValidatorKey {
 /// A secret key, with its validator index if that is known.
 type KeyEntry = (Option<ValidatorIndex>, SecretKey);
 
-fn list_entries(keys: Vec<ValidatorKey>) -> Vec<KeyEntry> {
-    keys.into_iter().map(|key| (Some(key.index), key.secret_key)).collect()
+impl From<ValidatorKey> for KeyEntry {
+    fn from(key: ValidatorKey) -> Self {
+        (Some(key.index), key.secret_key)
+    }
+}
+
+fn list_entries(keys: Vec<impl Into<KeyEntry>>) -> Vec<KeyEntry> {
+    keys.into_iter().map(Into::into).collect()
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -157,7 +163,7 @@ impl KeyStore {
     pub fn create_on_machine(
         disk: &dyn Disk,
         config: &NetworkConfig,
-        keys: Vec<ValidatorKey>,
+        keys: Vec<impl Into<KeyEntry>>,
         first_signing_slot: Slot,
         machine: &Machine,
     ) -> Result<Self, KeysError> {
@@ -223,7 +229,7 @@ impl KeyStore {
     pub fn open_on_machine(
         disk: &dyn Disk,
         config: &NetworkConfig,
-        keys: Vec<ValidatorKey>,
+        keys: Vec<impl Into<KeyEntry>>,
         machine: &Machine,
     ) -> Result<Self, KeysError> {
         Self::open_records(disk, config, list_entries(keys), machine)

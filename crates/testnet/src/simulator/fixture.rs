@@ -67,9 +67,7 @@ fn build_staking_operations(builder: &ChainBuilder, slot: Slot) -> Vec<SignedOpe
 pub struct Fixture {
     pub config: NetworkConfig,
     pub genesis: Anchor,
-    /// The validators that are registered at the finalized checkpoint. Hosts have their keys.
-    pub hosted_count: usize,
-    /// With those that the run may register.
+    /// With the validators that the run may register. Hosts have all their keys.
     pub validator_count: usize,
     /// The first slot of a run. After genesis it is the last of an epoch, since a node does not
     /// vote in the epoch in which it starts.
@@ -179,13 +177,12 @@ impl Fixture {
             blocks.push(block);
         }
         let finalized = chain.get_finalized_anchor().clone();
-        let hosted_count = finalized.state.get_validator_count();
+        let new_count = if kind.has_upgrade() { MAX_NEW_VALIDATOR_COUNT } else { 0 };
+        let validator_count = builder.get_state().get_validator_count() + new_count;
         Ok(Self {
             config,
             genesis,
-            hosted_count,
-            validator_count: hosted_count
-                + MAX_NEW_VALIDATOR_COUNT * usize::from(kind.has_upgrade()),
+            validator_count,
             first_slot,
             blocks,
             finalized,

@@ -23,7 +23,7 @@ use super::endpoint::create_core_config;
 use super::fixture::{Fixture, KEY_SEED};
 use super::forger::serve_forgeries;
 use super::network::{Event, Input, Network};
-use super::process::{Environment, NodeProcess, derive_validator_keys};
+use super::process::{Environment, NodeProcess, derive_key_entries};
 use super::scenario::{Crash, Directory, DiskKind, Fault, HostIndex, Role, Scenario};
 use crate::hostile::history::{Forger, ForgerOptions};
 
@@ -140,7 +140,7 @@ impl Host {
         KeyStore::create_on_machine(
             &*disks.keys,
             &fixture.config,
-            derive_validator_keys(role.get_validators()),
+            derive_key_entries(role.get_validators(), fixture),
             fixture.first_slot,
             &disks.get_machine(),
         )?;

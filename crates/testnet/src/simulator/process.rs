@@ -20,7 +20,7 @@ use cassowary_storage::{
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic};
-use cassowary_types::{Checkpoint, Timestamp, ValidatorIndex, get_start_slot};
+use cassowary_types::{Checkpoint, SecretKey, Timestamp, ValidatorIndex, get_start_slot};
 
 use super::checker::Checker;
 use super::core_driver::CoreDriver;
@@ -44,6 +44,16 @@ pub fn derive_validator_keys(validators: &[ValidatorIndex]) -> Vec<ValidatorKey>
         secret_key: derive_secret_key(KEY_SEED, index.into()),
     };
     validators.iter().map(derive_key).collect()
+}
+
+/// Returns the entries of a keys directory. The key of a deposit has no index in it.
+pub fn derive_key_entries(
+    validators: &[ValidatorIndex],
+    fixture: &Fixture,
+) -> Vec<(Option<ValidatorIndex>, SecretKey)> {
+    let genesis_count = fixture.genesis.state.get_validator_count() as ValidatorIndex;
+    let keys = derive_validator_keys(validators).into_iter();
+    keys.map(|key| ((key.index < genesis_count).then_some(key.index), key.secret_key)).collect()
 }
 
 fn count_checkpoint(anchor: &Anchor, counters: &mut Counters) {
@@ -99,7 +109,7 @@ impl NodeProcess {
         let store = ChainStore::open_with_payloads(disks.chain.clone(), config, payloads)?;
         let snapshots = SnapshotStore::open(disks.history.clone(), genesis_root)?;
         let history_reader = history.get_reader();
-        let keys = derive_validator_keys(validators);
+        let keys = derive_key_entries(validators, fixture);
         let keys = KeyStore::open_on_machine(&*disks.keys, config, keys, &disks.get_machine())?;
         let (host, floor) = (environment.driver.host, keys.get_finality_floor());
         environment.checker.check_recovery(host, &store, &history_reader, &keys)?;

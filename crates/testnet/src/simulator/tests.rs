@@ -317,7 +317,7 @@ fn supply_and_promises_hold_across_the_upgrade_to_version_2() {
 #[test]
 fn supply_and_promises_hold_while_validators_join_and_leave() {
     let names = "upgrades registered_validators activations exits withdrawals checkpoint_downloads";
-    check_seeds(Family::Staking, [6, 9, 10], names);
+    check_seeds(Family::Staking, [6, 9, 10, 42], names);
 }
 
 #[test]

@@ -125,7 +125,7 @@ fn the_fence_leaves_the_rest_of_an_epoch_whose_committees_the_record_has_fixed()
 fn consent_is_taken_once_and_only_a_node_without_a_trace_is_new() {
     let (disk, machine) = (MemoryDisk::default(), create_machine());
     let open_follower = |disk, machine| {
-        KeyStore::open_on_machine(disk, &create_config(), Vec::new(), machine).unwrap()
+        KeyStore::open_on_machine(disk, &create_config(), create_keys(0), machine).unwrap()
     };
     let mut store = open_follower(&disk, &machine);
     assert!(store.is_new() && open_follower(&disk, &machine).is_new());

@@ -83,8 +83,7 @@ impl Generator {
             _ => FixtureKind::Short,
         };
         let fixture = ledger_fixture.unwrap_or(fixture);
-        let Fixture { first_slot, hosted_count: validator_count, .. } =
-            *Fixture::get_shared(fixture);
+        let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
         let is_sparse = matches!(family, Family::Partition | Family::Links | Family::HostileSeals)
             && random.random_ratio(1, 6);
         let validator_host_count = match family {
