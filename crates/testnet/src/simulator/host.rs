@@ -341,7 +341,13 @@ impl Host {
         if crash.are_keys_moved {
             self.disks.markers = Arc::default();
             let (config, machine) = (&world.fixture.config, self.disks.get_machine());
-            KeyStore::create_on_machine(&*self.disks.keys, config, Vec::new(), 0, &machine)?;
+            KeyStore::create_on_machine(
+                &*self.disks.keys,
+                config,
+                derive_key_entries(&[], world.fixture),
+                0,
+                &machine,
+            )?;
             world.checker.record_key_move(self.index);
         }
         Ok(())

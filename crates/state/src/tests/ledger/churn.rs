@@ -106,3 +106,37 @@ fn rewards_go_to_the_owner_and_a_fallen_weight_recovers_only_up_to_the_stake() {
     let validator = get_validator(&builder, 0);
     assert_eq!([validator.balance, validator.effective_balance], [32 * INCREMENT; 2]);
 }
+
+#[test]
+fn validator_is_not_activated_before_a_block_has_its_key() {
+    let mut builder = create_builder(64);
+    let deposit = builder.build_deposits(1, 1, 32);
+    send_action(&mut builder, 1, deposit);
+    let advance_epochs = |builder: &ChainBuilder| {
+        let mut state = (**builder.get_state()).clone();
+        process_slots(&mut state, builder.get_state().get_slot() + 10 * 32, builder.get_config())
+            .unwrap();
+        state
+    };
+    while advance_epochs(&builder).get_validator_count() == 64 {
+        builder.build_blocks(1).unwrap();
+    }
+    assert_eq!(builder.get_state().get_validator_count(), 64);
+    assert_eq!(advance_epochs(&builder).get_activated_count(), 64);
+}
+
+#[test]
+fn burst_of_51_000_exits_takes_50_blocks_and_leaves_at_the_churn_limit() {
+    let mut builder = create_builder(70_000);
+    for indices in Vec::from_iter(0..51_000).chunks(1024) {
+        send_action(&mut builder, 0, create_exit(Role::Validator, indices.iter().copied()));
+    }
+    assert_eq!(
+        (builder.get_state().get_slot(), builder.get_state().get_exit_request_count()),
+        (50, 51_000)
+    );
+    build_epochs(&mut builder, 6);
+    // The limit is 68 increments, for the epochs 5 to 7.
+    assert_eq!(builder.get_state().get_active_count(), 70_000 - 3 * 68 / 32);
+    assert_eq!(get_validator(&builder, 50_999).status, ValidatorStatus::ActiveExiting);
+}

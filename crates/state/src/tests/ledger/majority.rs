@@ -90,3 +90,32 @@ fn validator_that_is_activated_after_the_finalized_checkpoint_counts_as_zero() {
     // If it never votes, the earlier validators leak it.
     assert!(resumes_finality(builder, 16));
 }
+
+#[test]
+fn weight_that_has_risen_since_the_finalized_checkpoint_does_not_count() {
+    let mut builder = edit_state(&build_finalizing_chain(create_options(64)), |state| {
+        (0..32).for_each(|index| state.change_balance(index, -12 * INCREMENT as i64));
+    });
+    build_epochs(&mut builder, 4);
+    let mut builder = edit_state(&builder, |state| {
+        (0..32).for_each(|index| state.change_balance(index, 12 * INCREMENT as i64));
+    });
+    build_epochs(&mut builder, 1);
+    assert_eq!(builder.get_state().get_active_increments(), 64 * 32);
+    // They have 1,024 increments now, but had 640 of the finalized 1,664.
+    assert!(!resumes_finality(builder, 32));
+}
+
+#[test]
+fn upgrade_that_lowers_the_majority_restores_finality() {
+    let upgrade =
+        Upgrade { parameters: [("majority_percent".into(), 30)].into(), ..Upgrade::new(256) };
+    let schedule = Schedule::new(vec![upgrade]).unwrap();
+    let mut builder = build_finalizing_chain(GenesisOptions { schedule, ..create_options(64) });
+    assert!(!resumes_finality(builder.clone(), 24));
+    build_block(
+        &mut builder,
+        BlockOptions { slot: Some(8192), participation: 0.0, ..Default::default() },
+    );
+    assert!(resumes_finality(builder, 24));
+}
