@@ -1,6 +1,7 @@
 //! Damage to one store does not hide what the other holds.
 
-use cassowary_storage::Disk;
+use cassowary_storage::{Column, Disk};
+use cassowary_types::Root;
 
 use crate::routes::{assert_not_yet_verified, start_finalized_node};
 
@@ -28,4 +29,25 @@ async fn history_serves_what_the_chain_store_holds_damaged() {
     }
     assert_not_yet_verified(&node, "/eth/v2/beacon/blocks/100").await;
     assert_eq!(read_answers().await, expected);
+}
+
+#[tokio::test]
+async fn no_answer_rests_on_a_damaged_table() {
+    let (node, _, _) = start_finalized_node(true).await;
+    let (store, path) = (node.chain.get_store(), "/eth/v2/beacon/blocks/100");
+    let expected = node.get_json(path).await;
+    // These entries outgrow the table's memory.
+    let keys = Vec::from_iter((1000..1400).map(|slot| (slot, Root::ZERO)));
+    keys.iter().for_each(|key| store.get_table().insert(Column::Spill, *key, &vec![0u8; 65_536]));
+    for name in node.chain_disk.list_files().unwrap().iter().filter(|it| it.starts_with("index-")) {
+        node.chain_disk.open_file(name).unwrap().set_length(200).unwrap();
+    }
+    // The first of these lookups meets the damage.
+    for path in [path, "/eth/v2/beacon/blocks/99", "/eth/v1/beacon/headers/98"] {
+        assert_not_yet_verified(&node, path).await;
+    }
+    node.client.get_status().await.unwrap();
+    store.seal_log().unwrap();
+    store.rebuild_table().unwrap();
+    assert_eq!(node.get_json(path).await, expected);
 }

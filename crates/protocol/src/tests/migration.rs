@@ -3,6 +3,8 @@
 use cassowary_storage::frame::encode_frame;
 use cassowary_storage::{Disk, StorageError};
 use cassowary_types::{BlockRecord, Checkpoint, Root, SignedExecutionPayloadEnvelope};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::*;
 use crate::chain::SignatureVerifier;
@@ -366,5 +368,30 @@ fn old_payload_without_its_block_is_verified_when_that_arrives() {
         assert_eq!(store.get_finalized().unwrap().epoch > 0, last_slot == 140);
         let has_payloads = Vec::from_iter(blocks[..11].iter().map(|it| store.has_payload(it.root)));
         assert_eq!(has_payloads, [&[true; 10][..], &[false]].concat());
+    }
+}
+
+#[test]
+fn randomly_damaged_old_log_yields_no_other_data() {
+    let (log, blocks, _) = create_finalized_log(24, 100);
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for _ in 0..200 {
+        let disk = Arc::new(log.disk.copy_written());
+        for _ in 0..3 {
+            let file = disk.open_file(&format!("log-{:012}", random.random_range(1..=3))).unwrap();
+            let offset = random.random_range(36..=file.get_length().unwrap());
+            let bytes = Vec::from_iter((0..random.random_range(0..3000)).map(|_| random.random()));
+            match random.random_range(0..8) {
+                0 => file.set_length(offset).unwrap(),
+                _ => file.write_at(offset, &bytes).unwrap(),
+            }
+        }
+        let store = log.open_store(&disk, Some(blocks[63].to_anchor().checkpoint)).unwrap();
+        for built in &blocks {
+            let record = store.read_record(built.root).ok().flatten();
+            assert!(record.is_none_or(|record| record == built.to_record()));
+            let payload = store.get_payload_store().read(built.header.slot, built.root).unwrap();
+            assert!(payload.is_none_or(|bytes| bytes == built.envelope.encode()));
+        }
     }
 }
