@@ -34,7 +34,7 @@ pub(super) struct Report {
     loss_streak: u64,
     /// The revealed bytes of each closed slot of the last epoch that had a bid.
     revealed_bytes: VecDeque<(Slot, usize)>,
-    last_status_slot: Slot,
+    last_status_slot: Option<Slot>,
     warned_epochs: HashMap<Discriminant<Warning>, Epoch>,
 }
 
@@ -124,10 +124,10 @@ impl BuilderMachine {
         let Some(input) = self.input.filter(|it| it.item_count > progress.finalized_count) else {
             return;
         };
-        if slot.abs_diff(report.last_status_slot) < STATUS_INTERVAL_SLOTS {
+        if slot.abs_diff(*report.last_status_slot.get_or_insert(slot)) < STATUS_INTERVAL_SLOTS {
             return;
         }
-        report.last_status_slot = slot;
+        report.last_status_slot = Some(slot);
         // The rate covers the last epoch of closed slots, from its first bid on.
         let end_slot = slot.saturating_sub(REVEAL_WINDOW_SLOTS.into());
         report.revealed_bytes.retain(|(it, _)| *it <= slot && it + SLOTS_PER_EPOCH >= end_slot);
