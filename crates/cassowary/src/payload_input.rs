@@ -3,10 +3,12 @@
 use std::io::{self, BufRead, ErrorKind, Read};
 
 use bytes::Bytes;
+use cassowary_light_client::PACKED_HEADER_BYTES;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 
 /// A packed payload ends between two pieces, so it is full to within this, and cuts no shorter message.
-const PIECE_BYTES: usize = 4096;
+/// One fits the lowest payload limit that a network can have.
+const PIECE_BYTES: usize = 1024 - PACKED_HEADER_BYTES;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Framing {
@@ -165,9 +167,9 @@ mod tests {
         assert_eq!(split(LengthPrefixed, false, b"\0\0\0\0"), ["\0\0\0\0", ""]);
         let input = vec![1; MAX_PAYLOAD_BYTES + 1];
         assert!(split(Whole, false, &input).concat() == input);
-        assert_eq!(split(Whole, true, &input).concat().len(), MAX_PAYLOAD_BYTES);
-        let lengths = split(Lines, false, &input[..5000]).into_iter().map(|piece| piece.len());
-        assert_eq!(Vec::from_iter(lengths), [4096, 905, 0]);
+        assert_eq!(split(Whole, true, &input).concat().len(), input.len() / 999 * 999);
+        let lengths = split(Lines, false, &input[..1500]).into_iter().map(|piece| piece.len());
+        assert_eq!(Vec::from_iter(lengths), [999, 502, 0]);
     }
 
     #[test]
