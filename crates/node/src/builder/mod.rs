@@ -19,7 +19,9 @@ mod trusted_root;
 pub use driver::run_builder;
 pub use jobs::{Job, JobOutput};
 pub use key::BuilderKey;
-pub use policy::{BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode};
+pub use policy::{
+    BuilderPolicy, FixedPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode,
+};
 pub use progress::{MIN_PUBLISHER_BID_VALUE, Progress};
 pub use publisher::{Publication, PublishError, PublishOptions, publish_packed, publish_payloads};
 pub use signer::PayloadSigner;

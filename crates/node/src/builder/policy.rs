@@ -100,6 +100,30 @@ pub trait BuilderPolicy: Send + Sync + 'static {
     fn observe_decision(&self, _decision: RevealDecision) {}
 }
 
+/// Bids the same in every slot, and reveals sealed payloads. It is for publishers, and plans no size.
+#[derive(Clone, Copy, Debug)]
+pub struct FixedPolicy {
+    pub bid_value: Gwei,
+    pub max_spend: Option<Gwei>,
+    pub reveal_offset: Duration,
+}
+
+impl BuilderPolicy for FixedPolicy {
+    fn plan_payload(&self, _: Slot) -> PayloadPlan {
+        PayloadPlan {
+            byte_count: 0,
+            is_compressible: false,
+            bid_value: self.bid_value,
+            reveal_offset: Some(self.reveal_offset),
+            reveal_mode: RevealMode::Sealed,
+        }
+    }
+
+    fn get_max_spend(&self) -> Option<Gwei> {
+        self.max_spend
+    }
+}
+
 /// Reveals at a fixed offset, with seeded log-normal sizes and uniform bid values.
 #[derive(Clone, Copy, Debug)]
 pub struct LogNormalPolicy {

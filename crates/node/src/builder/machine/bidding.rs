@@ -94,6 +94,7 @@ impl BuilderMachine {
         id: u64,
         result: Result<Response, String>,
     ) {
+        let is_open = self.nodes[node].round.as_ref().is_some_and(|it| self.is_slot_open(it.slot));
         let state = &mut self.nodes[node];
         let Some(round) = state.round.as_mut().filter(|round| round.request_id == Some(id)) else {
             return;
@@ -104,6 +105,9 @@ impl BuilderMachine {
         let result = result.and_then(|response| match (response, round.parents.front_mut()) {
             (Response::Parents(parents, terms), None) => {
                 state.terms = terms.or(state.terms);
+                if let Some(parent) = parents.first().filter(|_| is_open) {
+                    self.slots.entry(slot).or_default().likely_parents.push(*parent);
+                }
                 let parents = parents.into_iter().take(MAX_BID_PARENT_COUNT);
                 round.parents.extend(parents.map(|it| (it, BranchWalk::new(it, slot))));
                 Ok(())
@@ -253,7 +257,7 @@ impl BuilderMachine {
     ) {
         let Some(state) = self.slots.get_mut(&slot) else { return };
         match result {
-            Ok(_) => state.has_accepted_bid = true,
+            Ok(_) => state.has_accepted_bid |= state.likely_parents.contains(&parent),
             Err(error) => {
                 tracing::warn!(slot, node = self.nodes[node].name, error, "cannot submit a bid");
                 state.covered_parents.retain(|it| *it != (node, parent));

@@ -74,6 +74,8 @@ struct SlotState {
     offers: Vec<Offer>,
     /// The branches on which each node has a bid, or is getting one.
     covered_parents: Vec<(usize, BidParent)>,
+    /// The first branch of each node's list. A bid on another is a precaution, and does not count as lost.
+    likely_parents: Vec<BidParent>,
     has_accepted_bid: bool,
     /// By the root of a block that has one of the builder's bids.
     reveals: BTreeMap<Root, Reveal>,

@@ -16,12 +16,12 @@ use cassowary_node::builder::machine::{
     StopReason, Time,
 };
 use cassowary_node::builder::{
-    BuilderKey, BuilderPolicy, Job, JobOutput, Layout, MIN_PUBLISHER_BID_VALUE, PayloadPlan,
-    PayloadSigner, Progress, RevealMode, Spool,
+    BuilderKey, FixedPolicy, Job, JobOutput, Layout, MIN_PUBLISHER_BID_VALUE, PayloadSigner,
+    Progress, Spool,
 };
 use cassowary_state::derive_builder_secret_key;
 use cassowary_storage::MemoryDisk;
-use cassowary_types::{Gwei, Root, Slot, Timestamp};
+use cassowary_types::{Gwei, Root, Timestamp};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -88,24 +88,6 @@ pub enum PublisherInput {
         job: Job,
     },
     Machine(MachineEvent),
-}
-
-struct Policy(Option<Gwei>);
-
-impl BuilderPolicy for Policy {
-    fn plan_payload(&self, _: Slot) -> PayloadPlan {
-        PayloadPlan {
-            byte_count: 0,
-            is_compressible: false,
-            bid_value: BID_VALUE,
-            reveal_offset: Some(SLOT_DURATION / 4),
-            reveal_mode: RevealMode::Sealed,
-        }
-    }
-
-    fn get_max_spend(&self) -> Option<Gwei> {
-        self.0
-    }
 }
 
 struct Process {
@@ -209,7 +191,8 @@ impl Publisher {
         );
         let input = PublishedInput { progress, random_number: network.random.random() };
         let names = (0..=HONEST_NODE_COUNT).map(|node| node.to_string()).collect();
-        let policy = Arc::new(Policy(self.options.max_spend));
+        let (max_spend, reveal_offset) = (self.options.max_spend, SLOT_DURATION / 4);
+        let policy = Arc::new(FixedPolicy { bid_value: BID_VALUE, max_spend, reveal_offset });
         self.process = Some(Process {
             id: network.create_id(),
             machine: BuilderMachine::new(self.signer.clone(), policy, names, Some(input)),

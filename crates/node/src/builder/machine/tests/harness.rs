@@ -13,7 +13,7 @@ use cassowary_types::{
 use rand::{Rng, SeedableRng};
 
 use super::super::*;
-use crate::builder::{BuilderKey, Layout, PayloadPlan, RevealMode, Spool};
+use crate::builder::{BuilderKey, FixedPolicy, Layout, Spool};
 
 pub const SLOT: Duration = Duration::from_secs(12);
 pub const BID_VALUE: Gwei = 10_000_000;
@@ -31,24 +31,6 @@ pub enum Server {
     Swallowing,
     /// It invents the block of each bid at once.
     Early,
-}
-
-struct Policy(Option<Gwei>);
-
-impl BuilderPolicy for Policy {
-    fn plan_payload(&self, _: Slot) -> PayloadPlan {
-        PayloadPlan {
-            byte_count: 0,
-            is_compressible: false,
-            bid_value: BID_VALUE,
-            reveal_offset: Some(SLOT / 4),
-            reveal_mode: RevealMode::Sealed,
-        }
-    }
-
-    fn get_max_spend(&self) -> Option<Gwei> {
-        self.0
-    }
 }
 
 pub struct Harness {
@@ -92,8 +74,9 @@ impl Harness {
         let key = BuilderKey { builder_index: BuilderKey::NO_INDEX, secret_key };
         let (now, signer) = (config.get_slot_start(0), PayloadSigner { config, key });
         let builder = Some(BuilderFunds { index: 3, max_bid_value: Gwei::MAX });
+        let policy = FixedPolicy { bid_value: BID_VALUE, max_spend, reveal_offset: SLOT / 4 };
         let mut harness = Self {
-            machine: BuilderMachine::new(signer.into(), Arc::new(Policy(max_spend)), vec![], None),
+            machine: BuilderMachine::new(signer.into(), Arc::new(policy), vec![], None),
             spool: Spool::new(Arc::<MemoryDisk>::default(), layout, Root::ZERO).unwrap(),
             now,
             clock_lag: Duration::ZERO,
