@@ -148,6 +148,7 @@ paths:
                       branch: { type: array, items: { $ref: "#/components/schemas/Root" } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/checkpoint:
     get:
@@ -281,6 +282,7 @@ paths:
                   data: { $ref: "#/components/schemas/Account" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404": { $ref: "#/components/responses/NotInLedger" }
+        "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/accounts/{public_key}/proof:
     get:
@@ -303,6 +305,7 @@ paths:
                   data: { $ref: "#/components/schemas/AccountProof" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404": { $ref: "#/components/responses/NotInLedger" }
+        "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/supply:
     get:
@@ -324,6 +327,7 @@ paths:
                   data: { $ref: "#/components/schemas/Supply" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404": { $ref: "#/components/responses/NotInLedger" }
+        "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/operations:
     post:

@@ -98,7 +98,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/eth/v1/beacon/execution_payload_bids", post(builder::submit_bid))
         .route("/eth/v1/beacon/light_client/bootstrap/{root}", get(light_client::get_bootstrap))
         .route("/cassowary/v1/rules", get(rules::get_rules))
-        .route("/cassowary/v1/light_client/rules/{root}", get(rules::get_rules_proof))
+        .route("/cassowary/v1/light_client/rules/{block_root}", get(rules::get_rules_proof))
         .route("/eth/v1/beacon/light_client/updates", get(light_client::get_updates))
         .route("/eth/v1/beacon/light_client/finality_update", get(light_client::get_finality))
         .route("/eth/v1/beacon/light_client/optimistic_update", get(light_client::get_optimistic))
