@@ -36,8 +36,8 @@ async fn no_answer_rests_on_a_damaged_table() {
     let (node, _, _) = start_finalized_node(true).await;
     let (store, path) = (node.chain.get_store(), "/eth/v2/beacon/blocks/100");
     let expected = node.get_json(path).await;
-    // These entries outgrow the table's memory.
-    let keys = Vec::from_iter((1000..1400).map(|slot| (slot, Root::ZERO)));
+    // These entries cause three flushes, after which the blocks are only in the runs.
+    let keys = Vec::from_iter((1000..1800).map(|slot| (slot, Root::ZERO)));
     keys.iter().for_each(|key| store.get_table().insert(Column::Spill, *key, &vec![0u8; 65_536]));
     for name in node.chain_disk.list_files().unwrap().iter().filter(|it| it.starts_with("index-")) {
         node.chain_disk.open_file(name).unwrap().set_length(200).unwrap();
