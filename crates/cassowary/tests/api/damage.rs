@@ -42,8 +42,8 @@ async fn no_answer_rests_on_a_damaged_table() {
     for name in node.chain_disk.list_files().unwrap().iter().filter(|it| it.starts_with("index-")) {
         node.chain_disk.open_file(name).unwrap().set_length(200).unwrap();
     }
-    // The first of these lookups meets the damage.
-    for path in [path, "/eth/v2/beacon/blocks/99", "/eth/v1/beacon/headers/98"] {
+    // The first of these requests meets the damage, and the last would otherwise succeed.
+    for path in [path, "/eth/v1/beacon/headers/98", "/eth/v1/beacon/states/head/root"] {
         assert_not_yet_verified(&node, path).await;
     }
     node.client.get_status().await.unwrap();

@@ -114,7 +114,8 @@ fn header_of_another_store_is_not_found_behind_a_lost_one() {
     let name = &get_segment_names(1)[0];
     let mut header = [0; HEADER_BYTES as usize];
     source_disk.open_file(name).unwrap().read_at(finality_offset, &mut header).unwrap();
-    let (disk, ..) = create_store(64);
+    let (disk, _, store, blocks) = create_store(64);
+    store.add_state(blocks[49].root, &blocks[49].state).unwrap();
     assert_eq!(disk.open_file(name).unwrap().get_length().unwrap(), finality_offset);
     disk.open_file(name).unwrap().write_at(finality_offset, &header).unwrap();
     assert_eq!(open(&disk, &builder).get_finalized().unwrap().epoch, 0);
