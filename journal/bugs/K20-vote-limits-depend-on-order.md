@@ -64,5 +64,14 @@ Two more holes appeared on the way:
 | `all_votes_ms` | 2.8, 2.6, 2.7 | 2.5, 3.1, 2.7 |
 | `wire_votes_ms` | 55, 58, 52 | 55, 55, 53 |
 
+`floods/equivocations` for 128 slots on two cores, dev profile, one run each. Both passed. The builds also differ by other changes.
+
+| | Before | After |
+| --- | --- | --- |
+| A node's CPU time a slot, ms | 332, 336 | 348, 349 |
+| Peak resident size, MiB | 169, 170 | 179, 179 |
+
+The first version hashed each flooded slot's pool for every status, and took 580 ms a slot against 470 on four cores. That part of the digest is now cached.
+
 Tests: `vote_counts_in_a_full_slot_with_votes_for_over_32_other_branches`, `order_of_votes_beyond_every_limit_changes_no_head_weight_or_digest` and the others in `votes/order_tests.rs`,
 and `sparse_votes_and_limits_change_no_head_weight_or_digest` in fork choice.
