@@ -43,7 +43,7 @@ async fn no_answer_rests_on_a_damaged_table() {
         node.chain_disk.open_file(name).unwrap().set_length(200).unwrap();
     }
     // The first of these requests meets the damage, and the last would otherwise succeed.
-    for path in [path, "/eth/v1/beacon/headers/98", "/eth/v1/beacon/states/head/root"] {
+    for path in [path, "/eth/v1/beacon/headers/98", "/eth/v1/beacon/genesis"] {
         assert_not_yet_verified(&node, path).await;
     }
     node.client.get_status().await.unwrap();
