@@ -77,7 +77,7 @@ test("the API client reads head_v2 events", OPTIONS, async (): Promise<void> => 
 test("the API client reads forks, state roots and the identity", OPTIONS, async (): Promise<void> => {
   const forks = (await api.config.getForkSchedule()).value();
   assert.deepEqual(forks.at(-1), (await api.beacon.getStateFork({ stateId: "head" })).value());
-  assert.deepEqual(forks.at(-1)?.currentVersion, config.ALTAIR_FORK_VERSION);
+  assert.deepEqual(forks[1]?.currentVersion, config.ALTAIR_FORK_VERSION);
   const { header } = (await api.beacon.getBlockHeader({ blockId: SLOTS_PER_EPOCH })).value();
   const { root } = (await api.beacon.getStateRoot({ stateId: SLOTS_PER_EPOCH })).value();
   assert.deepEqual(root, header.message.stateRoot);
