@@ -29,7 +29,9 @@ def network() -> Iterator[Network]:
             (joiner,) = (Node(entry["api_url"]) for entry in entries if entry["role"] == "joiner")
             wait_until("backfill", lambda: all(map(is_caught_up, [*nodes, joiner])))
             first_live_slot = tomllib.loads(scenario_path.read_text())["history_slots"]
-            yield Network(nodes, joiner, first_live_slot)
+            schedule = tomllib.loads((Path(directory) / "upgrades.toml").read_text())
+            account_key = schedule["upgrade"][0]["allocations"][0]["public_key"]
+            yield Network(nodes, joiner, first_live_slot, account_key)
         # The tests interrupt the run, so its outcome is never "passed".
         report = json.loads((Path(directory) / "report.json").read_text())
         assert report["violation_count"] == 0, report["violations"]

@@ -55,6 +55,8 @@ class Network:
     #: Started from a checkpoint with an empty data directory, and has completed its backfill.
     joiner: Node
     first_live_slot: int
+    #: The public key of an account that the upgrade has funded.
+    account_key: str
 
 
 def find_free_address(kind: socket.SocketKind) -> str:

@@ -13,6 +13,7 @@ from harness import REPOSITORY, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD, Network
 
 DOCUMENT_PATH = REPOSITORY / "docs/openapi.yaml"
 HISTORY_SLOT = "/cassowary/v1/history/{slot}"
+ACCOUNT = "/cassowary/v1/accounts/{public_key}"
 BID_PARENTS = "/cassowary/v1/builder/parents/{slot}"
 
 
@@ -52,6 +53,8 @@ def test_successful_responses_conform(network: Network, path: str) -> None:
         "/cassowary/v1/builder/terms/{slot}": [
             {"path_parameters": {"slot": str(head_slot)}, "query": {"public_key": "0x" + "00" * 48}}
         ],
+        ACCOUNT: [{"path_parameters": {"public_key": network.account_key}}],
+        f"{ACCOUNT}/proof": [{"path_parameters": {"public_key": network.account_key}}],
         "/cassowary/v1/history": [{"query": {"start_slot": "128", "count": 256}}],
     }
     for arguments in cases.get(path, [{}]):

@@ -2,18 +2,21 @@
 
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::response::IntoResponse;
 use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisOptions, derive_account_secret_key, derive_secret_key,
 };
 use cassowary_storage::json_file::{SECRET_FILE_MODE, write_key_file};
 use cassowary_storage::{KeyStore, ValidatorKey};
-use cassowary_types::{Parameters, SignedOperation, read_system_time};
+use cassowary_types::{Encode, Parameters, SignedOperation, read_system_time};
 use serde_json::json;
 use tokio::process::{Child, Command};
 
 use crate::fixture::{SEED, TEST_TIMEOUT, TestNode};
+use crate::light_client_faults::start_proxy;
 
 const AMOUNT: u64 = 5_000_000_000;
 
@@ -29,12 +32,21 @@ struct Fixture {
 impl Fixture {
     /// Starts with a chain of `age_s` seconds.
     async fn start(age_s: u64, withdrawal_delay_epochs: u64) -> Self {
+        Self::start_with_accounts(age_s, withdrawal_delay_epochs, 1).await
+    }
+
+    /// Without an account, nobody owns the validators.
+    async fn start_with_accounts(
+        age_s: u64,
+        withdrawal_delay_epochs: u64,
+        account_count: usize,
+    ) -> Self {
         let builder = ChainBuilder::with_options(&GenesisOptions {
             seed: SEED,
             genesis_time: read_system_time().as_secs() - age_s,
             slot_duration_ms: 50,
             parameters: Some(Parameters { withdrawal_delay_epochs, ..Parameters::DEFAULT }),
-            account_count: 1,
+            account_count,
             ..GenesisOptions::default()
         });
         let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
@@ -62,7 +74,9 @@ impl Fixture {
     fn start_wallet(&self, arguments: &str) -> Child {
         let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
         command.arg("wallet").args(arguments.split_whitespace());
-        command.args(["--network=network.toml", "--api", self.node.client.get_url()]);
+        command.arg("--network=network.toml");
+        let api_option = format!("--api={}", self.node.client.get_url());
+        command.args((!arguments.contains("--api")).then_some(api_option));
         command.args((!arguments.contains("--key")).then_some("--key=account.json"));
         command.current_dir(self.directory.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.kill_on_drop(true).spawn().unwrap()
@@ -219,4 +233,44 @@ async fn nothing_is_generated_or_signed_from_a_root_beyond_the_trust_period() {
     fixture.run_wallet(&format!("balance --trusted-root {root}")).await.unwrap();
     // The stored root now suffices.
     fixture.run_wallet(&fixture.format_transfer()).await.unwrap();
+}
+
+#[tokio::test]
+async fn block_that_the_finalized_chain_lacks_is_no_evidence() {
+    let mut fixture = Fixture::start(5, 2048).await;
+    fixture.includes_operations = false;
+    let forgery = Arc::new(OnceLock::<(String, Vec<u8>)>::new());
+    let served_forgery = forgery.clone();
+    let url = start_proxy(&fixture.node, move |path| {
+        let (_, block) = served_forgery.get().filter(|(forged_path, _)| forged_path == path)?;
+        Some(block.clone().into_response())
+    })
+    .await;
+    let wallet = fixture.start_wallet(&format!("{} --api={url}", fixture.format_transfer()));
+    fixture.run_until(|it| it.select_operations().len() == 1).await;
+    // The proposer of the slot has signed it, and it is valid.
+    let options =
+        BlockOptions { operations: fixture.select_operations(), ..BlockOptions::default() };
+    let built = fixture.builder.clone().build_block(&options).unwrap();
+    forgery
+        .set((format!("/eth/v2/beacon/blocks/{}", built.header.slot), built.block.as_ssz_bytes()))
+        .unwrap();
+    let error = fixture.wait_for_exit(wallet).await.unwrap_err();
+    assert!(error.contains("is not the finalized block"), "{error}");
+}
+
+#[tokio::test]
+async fn validators_name_their_owner_which_can_then_make_them_exit() {
+    let mut fixture = Fixture::start_with_accounts(5, 2048, 0).await;
+    let keys = (4..6)
+        .map(|index| ValidatorKey { index, secret_key: derive_secret_key(SEED, index.into()) });
+    KeyStore::create_directory(&fixture.get_path("keys"), &fixture.node.config, keys.collect(), 0)
+        .unwrap();
+    let owner = fixture.builder.derive_account_key(0);
+    fixture.run_wallet(&format!("set-owner --key keys --owner {}", owner.0)).await.unwrap();
+    let error = fixture.run_wallet("exit --validator 5..6").await.unwrap_err();
+    assert!(error.contains("does not own validator 6"), "{error}");
+    fixture.run_wallet("exit --validator 5").await.unwrap();
+    let validator = fixture.builder.get_state().get_validator(5).unwrap();
+    assert!(validator.owner == Some(owner) && validator.exit_epoch.is_some());
 }
