@@ -274,3 +274,24 @@ async fn validators_name_their_owner_which_can_then_make_them_exit() {
     let validator = fixture.builder.get_state().get_validator(5).unwrap();
     assert!(validator.owner == Some(owner) && validator.exit_epoch.is_some());
 }
+
+#[tokio::test]
+async fn balance_is_unproven_only_without_a_usable_root() {
+    let mut fixture = Fixture::start(5, 8).await;
+    let url = start_proxy(&fixture.node, |path| {
+        path.contains("bootstrap").then(|| axum::http::StatusCode::GONE.into_response())
+    })
+    .await;
+    let arguments = format!("balance --api={url}");
+    fixture.run_wallet(&arguments).await.unwrap();
+    fixture.run_wallet("balance").await.unwrap();
+    let error = fixture.run_wallet(&arguments).await.unwrap_err();
+    assert!(error.contains("cannot prove finality"), "{error}");
+
+    let expiry_slot = fixture.builder.get_state().get_slot() + 9 * 32;
+    fixture.run_until(|it| it.builder.get_state().get_slot() > expiry_slot).await;
+    let output = fixture.start_wallet("balance").wait_with_output().await.unwrap();
+    assert!(
+        output.status.success() && String::from_utf8_lossy(&output.stderr).contains("unproven")
+    );
+}

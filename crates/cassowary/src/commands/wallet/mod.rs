@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use cassowary_api::client::ApiClient;
+use cassowary_light_client::TrustError;
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS, MIN_STAKE_INCREMENTS};
 use cassowary_storage::KeyStore;
@@ -310,7 +311,11 @@ async fn print_balance(connection: Connection) -> anyhow::Result<()> {
     let (key, stored_root) = (signer.require_account()?, journal.entries.proven_root);
     let mut proof = client.get_finalized_account_proof(&key).await?;
     let chain = match ProvenChain::start(&client, &config, &connection.trust, stored_root).await {
-        Err(error) if connection.trust.trusted_root.is_none() => {
+        // A node must not escape the proof by withholding the bootstrap of a usable root.
+        Err(error)
+            if connection.trust.trusted_root.is_none()
+                && (stored_root.is_none() || error.is::<TrustError>()) =>
+        {
             eprintln!("this balance is the node's unproven claim: {error:#}");
             println!("{}", proof.map_or(0, |proof| proof.account.balance));
             return Ok(());
