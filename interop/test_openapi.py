@@ -53,6 +53,9 @@ def test_successful_responses_conform(network: Network, path: str) -> None:
         "/cassowary/v1/builder/terms/{slot}": [
             {"path_parameters": {"slot": str(head_slot)}, "query": {"public_key": "0x" + "00" * 48}}
         ],
+        "/cassowary/v1/light_client/rules/{block_root}": [
+            {"path_parameters": {"block_root": network.joiner.get_block_root(0)}}
+        ],
         ACCOUNT: [{"path_parameters": {"public_key": network.account_key}}],
         f"{ACCOUNT}/proof": [{"path_parameters": {"public_key": network.account_key}}],
         "/cassowary/v1/history": [{"query": {"start_slot": "128", "count": 256}}],
