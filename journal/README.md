@@ -22,6 +22,14 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [forward-sync](forward-sync.md): Forward sync on all cores
 - [network-outage](network-outage.md): Surviving a long outage
 - [builder-exclusion](builder-exclusion.md): Builders that never reveal
+- [churn](churn.md): The queues of deposits, activations and exits
+- [ledger-state](ledger-state.md): The state and the operations of chain version 2
+- [majority-rule](majority-rule.md): The majority rule
+- [open-registry](open-registry.md): The open registry outside the state
+- [paid-bids](paid-bids.md): Paid bids
+- [recovery](recovery.md): Restarts by a marker, a fence and a quorum
+- [trust-period](trust-period.md): The trust period
+- [upgrades](upgrades.md): Scheduled upgrades
 
 ## Storage and history
 
@@ -36,6 +44,8 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [backfill-speed](backfill-speed.md): One joiner's CPU time
 - [history-pacing](history-pacing.md): Pacing history on real links
 - [disk-jobs](disk-jobs.md): Fsyncs off the head thread
+- [authenticated-log](authenticated-log.md): A log that one scan can trust
+- [payload-store](payload-store.md): One place for a payload
 
 ## Network and node
 
@@ -60,6 +70,9 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [client-answers](client-answers.md): What a node may tell clients and operators
 - [routes](routes.md): Routes that delayed the head or each other
 - [public-clients](public-clients.md): Light clients and builders outside loopback
+- [builder-machine](builder-machine.md): The builder as a state machine
+- [operation-pool](operation-pool.md): The operation pool
+- [wallet](wallet.md): The wallet
 
 ## Tests and reviews
 
@@ -352,6 +365,20 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F381](bugs/F381-one-size-class-fills-the-download-queue.md): One size class filled the queue of downloads
 - [F382](bugs/F382-waiting-requests-evict-downloads.md): A burst of requests evicted running downloads
 - [F383](bugs/F383-order-of-finality-events.md): The order of finality update events was not defined
+- [F400](bugs/F400-older-chain-store-deletes-join-chunk.md): An older chain store deleted the blocks of the join chunk
+- [F401](bugs/F401-start-without-flag-deletes-archive.md): One start without `--payload-retention all` deleted an archive
+- [F402](bugs/F402-finalized-payload-expires.md): A default network forgot every finalized payload
+- [F403](bugs/F403-snapshot-keeps-file-identity.md): a restored btrfs snapshot reverts finality
+- [F404](bugs/F404-duplicate-of-added-key.md): the duplicate of an added key is missed
+- [F405](bugs/F405-gap-advertised-as-complete.md): A node with a gap advertised complete history
+- [F406](bugs/F406-status-hides-dropped-votes.md): the status hides dropped votes after a restart
+- [F407](bugs/F407-ptc-dependent-root.md): PTC duties name another dependent root than the Beacon API
+- [F408](bugs/F408-permanent-refusals.md): refusals that no retry could change said "not yet verified"
+- [F409](bugs/F409-free-bids-exclude-publishers.md): One key took every slot at no cost
+- [F411](bugs/F411-one-duplicate-stops-all-keys.md): one duplicate key stops all keys of its node
+- [F412](bugs/F412-full-btrfs-blocks-lower-retention.md): On a full btrfs volume, a lower retention could not free space
+- [F413](bugs/F413-time-namespace-stops-node.md): a time namespace stops a node
+- [F421](bugs/F421-stray-file-blocks-start.md): a stray file in `chain/` stops every start
 - [K1](bugs/K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](bugs/K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](bugs/K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
