@@ -390,6 +390,28 @@ impl Generator {
         }
     }
 
+    /// Hosts are restored from the start of the run beside others that have been cut off since, and stay cut off
+    /// into the next epoch. Together they mostly have over half of the stake, so only the fence holds them.
+    fn add_stale_majority(&mut self) {
+        let draw_largest = |generator: &mut Self, limit_percent| {
+            let groups = (0..4).map(|_| generator.draw_group(limit_percent));
+            groups.max_by_key(|group| group.iter_hosts().count()).unwrap_or_default()
+        };
+        let (hosts, stale) = (draw_largest(self, 66), draw_largest(self, 33));
+        let stale = self.split_hosts(|host| stale.contains(host) && !hosts.contains(host)).0;
+        let (backup_time, end_time) = (self.draw_duration(EPOCH_DURATION / 2), self.get_end_time());
+        let crash_time = self.draw_time(end_time - 2 * EPOCH_DURATION, end_time - EPOCH_DURATION);
+        self.add_backups(backup_time, hosts);
+        self.scenario.faults.push((backup_time, self.create_partition(stale)));
+        let partition = self.create_partition(stale | hosts);
+        self.add_interval((crash_time, end_time), partition, Fault::Partition(Vec::new()));
+        for host in hosts.iter_hosts() {
+            let (data, keys) = (Directory::Old, Directory::Old);
+            let crash = Crash { data, keys, ..self.draw_restart(SLOT_DURATION) };
+            self.scenario.faults.push((crash_time, Fault::Crash(host, crash)));
+        }
+    }
+
     fn iter_crashes(&mut self) -> impl Iterator<Item = &mut Crash> {
         self.scenario.faults.iter_mut().filter_map(|(_, fault)| match fault {
             Fault::Crash(_, crash) => Some(crash),
@@ -399,7 +421,12 @@ impl Generator {
 
     pub(super) fn add_power_losses(&mut self) {
         let hosts = self.draw_restored_hosts();
-        match self.random.random_range(0..4) {
+        match self.random.random_range(0..6) {
+            kind @ (4 | 5) => {
+                // A copy is suspect, so the checker excuses no lost source.
+                self.scenario.has_file_backups = kind == 5;
+                self.add_stale_majority();
+            }
             0 => self.add_blackout(HostSet::default()),
             1 => self.add_blackout(hosts),
             2 => self.add_stale_peers(hosts),
@@ -418,7 +445,8 @@ impl Generator {
 
     /// A host continues as another node, which has the data of its backup and gets its keys.
     pub(super) fn add_key_moves(&mut self) {
-        match self.random.random_range(0..3) {
+        match self.random.random_range(0..5) {
+            3 | 4 => self.add_stale_majority(),
             0 => self.repeat_restore(2, Self::add_site_restore),
             1 => self.repeat_restore(1, Self::add_stale_peers),
             _ => self.repeat_restore(1, Self::add_blackout),
