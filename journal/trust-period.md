@@ -33,3 +33,8 @@ network file outranks the proven clock in clients too.
 Snapshots every 32 epochs would be 115 for the longest default period. Beyond the last 256 epochs a node keeps one every 128, the length of one replay job, which makes at most 25 for a small network.
 A root older than `block_roots` is checked against the history before the replay starts, so a wrong root costs one read.
 A joiner still fetches snapshots for only 256 epochs before its join; it serves older checkpoints by the slower replay from `genesis.ssz`.
+
+## Measured
+
+On processes, 48 of 64 validators exited and withdrew, and then finalized a fork from copies of their directories of epoch 2. Joiners from that checkpoint and from genesis exited, and so did the light client.
+With `--accept-old-checkpoint`, as a control, the client followed the fork. A joiner with a recent checkpoint and peers on both chains took the real one.
