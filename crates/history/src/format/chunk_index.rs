@@ -228,7 +228,7 @@ impl ChunkIndex {
         parent_roots: &[Root],
     ) -> Result<Vec<SignedBeaconBlockHeader>, VerifyError> {
         self.read_rows(rows, ranges, parent_roots, |context, input, root| {
-            let block = context.read_fixed_fields(input)?;
+            let (block, _) = context.read_fixed_fields(input)?;
             let message = build_outlines(std::slice::from_ref(&block), &[root])[0].header;
             Ok(SignedBeaconBlockHeader { message, signature: block.signature })
         })

@@ -137,9 +137,10 @@ impl VerifiedChunk {
                 "a block does not hash to its root",
             )?;
             check_blocks(&batch.blocks, &roots)?;
-            for outline in &outlines {
+            for (outline, range) in outlines.iter().zip(&batch.sync_bits_ranges) {
+                let sync_bits = get_checked(&batch.sync_bits, range.clone())?;
                 let previous_hash = bids.last().map_or(Root::ZERO, |bid| bid.payload_hash);
-                write_record_row(&mut records, outline, previous_hash);
+                write_record_row(&mut records, outline, sync_bits, previous_hash);
                 record_offsets.push(records.len() as u32);
                 bids.push(outline.bid);
                 state_roots.push(outline.header.state_root);

@@ -5,13 +5,14 @@
 use cassowary_types::{BeaconBlockHeader, Encode, ExecutionPayloadBid, Root, SyncAggregate};
 
 use super::codec::{Input, write_varint};
-use super::row::{RowContext, read_root, read_seat_bits, write_root, write_seat_bits};
+use super::row::{RowContext, read_root, read_seat_bits, write_root};
 use super::{BlockOutline, BodyNodes, VerifyError};
 
 /// Appends the row of `outline`. Like a block's row, it starts with the payload hash.
 pub(super) fn write_record_row(
     output: &mut Vec<u8>,
     outline: &BlockOutline,
+    encoded_sync_bits: &[u8],
     previous_payload_hash: Root,
 ) {
     let BlockOutline { header, bid, sync_aggregate, nodes } = outline;
@@ -21,7 +22,7 @@ pub(super) fn write_record_row(
     write_varint(output, bid.value);
     write_varint(output, header.proposer_index);
     output.extend_from_slice(&header.state_root.0);
-    write_seat_bits(output, &sync_aggregate.sync_committee_bits);
+    output.extend_from_slice(encoded_sync_bits);
     sync_aggregate.sync_committee_signature.ssz_append(output);
     output.extend_from_slice(&nodes.bid_signature_root.0);
     output.extend_from_slice(&nodes.randao_and_graffiti_root.0);

@@ -58,6 +58,9 @@ pub(super) struct RowBatch {
     pub attestations: Vec<AttestationRow>,
     pub payload_attestations: Vec<PayloadAttestation>,
     pub bitfields: Vec<Word>,
+    /// As they are encoded, so that records copy them.
+    pub sync_bits: Vec<u8>,
+    pub sync_bits_ranges: Vec<Range<usize>>,
     scratch: Vec<Word>,
 }
 
@@ -70,6 +73,8 @@ impl RowBatch {
         self.attestations.clear();
         self.payload_attestations.clear();
         self.bitfields.clear();
+        self.sync_bits.clear();
+        self.sync_bits_ranges.clear();
     }
 
     /// Returns the complete block at `index`.
@@ -112,7 +117,7 @@ fn build_list<T, Limit: Unsigned>(items: Vec<T>) -> Result<VariableList<T, Limit
     VariableList::new(items).map_err(|_| VerifyError::Invalid("a list exceeds its limit"))
 }
 
-pub(super) fn write_seat_bits(output: &mut Vec<u8>, bits: &SeatBits) {
+fn write_seat_bits(output: &mut Vec<u8>, bits: &SeatBits) {
     write_bitfield(output, bits.as_slice(), bits.len());
 }
 
@@ -219,8 +224,11 @@ impl RowContext<'_> {
         Ok(())
     }
 
-    /// Reads the start of a row: everything but the block's operations.
-    pub fn read_fixed_fields(&self, input: &mut Input) -> Result<SignedBeaconBlock, VerifyError> {
+    /// Reads the start of a row: everything but the block's operations. Also returns the encoded sync bits.
+    pub fn read_fixed_fields<'a>(
+        &self,
+        input: &mut Input<'a>,
+    ) -> Result<(SignedBeaconBlock, &'a [u8]), VerifyError> {
         let mut signed_block = SignedBeaconBlock::default();
         let block = &mut signed_block.message;
         let signed_bid = &mut block.body.signed_execution_payload_bid;
@@ -235,16 +243,21 @@ impl RowContext<'_> {
         block.proposer_index = input.read_varint()?;
         block.state_root = input.read_root()?;
         signed_block.signature = input.read_signature()?;
+        let sync_start = input.0;
         block.body.sync_aggregate.sync_committee_bits = read_seat_bits(input)?;
+        let sync_bits = get_checked(sync_start, ..sync_start.len().saturating_sub(input.0.len()))?;
         block.body.sync_aggregate.sync_committee_signature = input.read_signature()?;
         block.body.randao_reveal = input.read_signature()?;
         block.body.graffiti = read_root(input, &[Root::ZERO])?;
-        Ok(signed_block)
+        Ok((signed_block, sync_bits))
     }
 
     /// Appends one row to `batch`, which holds the earlier rows of its group.
     pub fn read_row(&self, input: &mut Input, batch: &mut RowBatch) -> Result<(), VerifyError> {
-        let mut block = self.read_fixed_fields(input)?;
+        let (mut block, sync_bits) = self.read_fixed_fields(input)?;
+        let first_index = batch.sync_bits.len();
+        batch.sync_bits.extend_from_slice(sync_bits);
+        batch.sync_bits_ranges.push(first_index..batch.sync_bits.len());
         let body = &mut block.message.body;
         let slashings =
             (0..input.read_count(MaxProposerSlashings::USIZE)?).map(|_| input.read_ssz());

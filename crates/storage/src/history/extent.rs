@@ -23,13 +23,28 @@ pub fn add_checksum_bytes(length: usize) -> usize {
 }
 
 impl Extent {
-    /// Writes `bytes` at `offset`. `tag` names the contents, and a read must repeat it.
-    pub fn write(file: &dyn DiskFile, offset: u64, tag: u64, bytes: &[u8]) -> io::Result<Self> {
-        let extent = Self { offset, length: u32::try_from(bytes.len()).map_err(io::Error::other)? };
+    /// Writes the concatenation of `slices` at `offset`. `tag` names the contents, and a read must repeat it.
+    pub fn write(file: &dyn DiskFile, offset: u64, tag: u64, slices: &[&[u8]]) -> io::Result<Self> {
+        let length: usize = slices.iter().map(|slice| slice.len()).sum();
+        let extent = Self { offset, length: u32::try_from(length).map_err(io::Error::other)? };
         let mut pages = Vec::with_capacity(extent.get_stored_length());
-        for (page_index, data) in bytes.chunks(PAGE_DATA_BYTES).enumerate() {
-            pages.extend_from_slice(data);
-            pages.extend_from_slice(&extent.compute_checksum(tag, page_index, data));
+        let finish_page = |pages: &mut Vec<u8>| {
+            let page_index = pages.len() / PAGE_BYTES;
+            pages.extend(extent.compute_checksum(
+                tag,
+                page_index,
+                &pages[page_index * PAGE_BYTES..],
+            ));
+        };
+        for mut slice in slices.iter().copied() {
+            while let Some(data) = slice.split_off(..PAGE_DATA_BYTES - pages.len() % PAGE_BYTES) {
+                pages.extend_from_slice(data);
+                finish_page(&mut pages);
+            }
+            pages.extend_from_slice(slice);
+        }
+        if !pages.len().is_multiple_of(PAGE_BYTES) {
+            finish_page(&mut pages);
         }
         file.write_at(offset, &pages)?;
         Ok(extent)

@@ -59,7 +59,7 @@ impl HistoryStore {
                 let mut bytes = Vec::new();
                 write_roots(&mut bytes, &roots.0);
                 self.staged.edit_entry(index).roots =
-                    self.write_item(ItemKind::Roots, index, false, &bytes)?;
+                    self.write_item(ItemKind::Roots, index, false, &[&bytes])?;
                 self.has_replaced_items = true;
             }
             if let Some(root) = roots.compute_root() {

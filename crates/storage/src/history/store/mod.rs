@@ -184,7 +184,7 @@ impl HistoryStore {
         kind: ItemKind,
         identity: u64,
         is_final: bool,
-        bytes: &[u8],
+        slices: &[&[u8]],
     ) -> Result<ItemState, StorageError> {
         let file_id = match kind {
             _ if !is_final => self.temporary_file.0,
@@ -195,7 +195,7 @@ impl HistoryStore {
             Some(file) => file.clone(),
             None => self.shared.disk.open_file(&get_data_file_name(file_id))?,
         };
-        let byte_count = add_checksum_bytes(bytes.len());
+        let byte_count = add_checksum_bytes(slices.iter().map(|slice| slice.len()).sum());
         let offset = match self.free_space.get_mut(&file_id) {
             Some(free_space) => free_space.allocate_readable(&*file, byte_count)?,
             None => {
@@ -204,8 +204,11 @@ impl HistoryStore {
             }
         };
         let tag = identity << 2 | kind as u64;
-        let extent = Extent::write(&*file, offset, tag, bytes)?;
-        file.start_writeback(offset..extent.get_end_offset());
+        let extent = Extent::write(&*file, offset, tag, slices)?;
+        // The smaller items take fewer device requests if their sync writes them together.
+        if file_id == BLOCKS_FILE_ID {
+            file.start_writeback(offset..extent.get_end_offset());
+        }
         self.staged.files.insert(file_id, file);
         self.unsynced_file_ids.insert(file_id);
         Ok(ItemState::Stored(Location { file_id, extent, tag }))
@@ -247,7 +250,7 @@ impl HistoryStore {
         bytes: &[u8],
     ) -> Result<(), StorageError> {
         let record =
-            self.write_item(ItemKind::Period, period, self.is_period_finished(period), bytes)?;
+            self.write_item(ItemKind::Period, period, self.is_period_finished(period), &[bytes])?;
         let manifest = self.staged.edit_manifest(period);
         self.has_replaced_items |= manifest.record != ItemState::Absent;
         (manifest.record, manifest.signature_slot) = (record, signature_slot);

@@ -71,13 +71,18 @@ impl HistoryStore {
             equal_part.map_or_else(Default::default, |it| (it.records, it.blocks));
         let records = match records {
             ItemState::Stored(_) => records,
-            _ => self.write_item(ItemKind::Records, identity, is_final, chunk.get_records())?,
+            _ => self.write_item(ItemKind::Records, identity, is_final, &[chunk.get_records()])?,
         };
         let blocks = match stored_blocks.unwrap_or(blocks) {
             blocks @ ItemState::Stored(_) => blocks,
             _ => {
-                let bytes = [&chunk.get_body()[..], &chunk.get_row_table().as_ssz_bytes()].concat();
-                self.write_item(ItemKind::Blocks, identity, is_final, &bytes)?
+                let row_table = chunk.get_row_table().as_ssz_bytes();
+                self.write_item(
+                    ItemKind::Blocks,
+                    identity,
+                    is_final,
+                    &[chunk.get_body(), &row_table],
+                )?
             }
         };
         let mut part = Part { summary: summary.clone(), records, blocks, is_linked: false };
