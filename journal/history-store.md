@@ -1,5 +1,7 @@
 # The history store
 
+[history-parts.md](history-parts.md) replaces the choice of the manifest and of stored records below.
+
 ## Problem
 
 Verified history must survive a power loss at any write, never be served when damaged, be provable against

@@ -15,8 +15,8 @@ use cassowary_protocol::start::{Fallback, MissingAnchor};
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, StartOptions};
 use cassowary_state::{Anchor, derive_secret_key};
 use cassowary_storage::{
-    ChainStore, DiskJob, HistoryOptions, HistoryReader, HistoryStore, KeyStore, MemoryDisk,
-    SnapshotStore, ValidatorKey,
+    ChainStore, DiskJob, HistoryOptions, HistoryReader, HistoryStore, KeyStore, SnapshotStore,
+    ValidatorKey,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic};
@@ -82,7 +82,6 @@ struct Join {
 pub struct NodeProcess {
     pub node: Option<Node>,
     pub history_reader: HistoryReader,
-    history_disk: Arc<MemoryDisk>,
     /// Set while a Byzantine host lies about what it holds.
     pub false_status: Option<FalseStatus>,
     fixture: &'static Fixture,
@@ -126,7 +125,6 @@ impl NodeProcess {
         let mut process = Self {
             node: None,
             history_reader,
-            history_disk: disks.history.clone(),
             false_status: None,
             fixture,
             start_time: environment.network.now,
@@ -303,11 +301,9 @@ impl NodeProcess {
                 }
             }
         }
-        if let Some(slot) = environment.checker.check_history(
-            environment.driver.host,
-            &self.history_reader,
-            &*self.history_disk,
-        )? {
+        if let Some(slot) =
+            environment.checker.check_history(environment.driver.host, &self.history_reader)?
+        {
             self.prioritize_slot(slot);
         }
         Ok(())

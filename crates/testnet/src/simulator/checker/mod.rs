@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use cassowary_network::BanEntry;
 use cassowary_protocol::duties::NotSigningReason;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node, Readiness};
-use cassowary_storage::{ChainStore, Disk, HistoryReader, KeyStore};
+use cassowary_storage::{ChainStore, HistoryReader, KeyStore};
 use cassowary_types::p2p::{Offense, PeerId, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp};
 
@@ -194,7 +194,6 @@ impl Checker {
         &mut self,
         host: HostIndex,
         reader: &HistoryReader,
-        _disk: &dyn Disk,
     ) -> Result<Option<u64>> {
         match self.honest_hosts.contains(host) {
             true => self.history.check_coverage(host, reader, &self.finality, &self.ledger),
