@@ -30,7 +30,19 @@ from the end of their file would have needed as much, and a resumable state. Pay
 
 ## Measurements
 
-MEASUREMENTS
+`bench backfill --validators 16384 --cores 1 --holders 1`, 1,080,000 slots, alternately on two idle cores of a loaded machine. Blocks of so few
+validators are small, so records weigh more than at the default count, which was not run.
+
+| Release | Seconds | CPU seconds | Bytes a slot | Peak MiB |
+| --- | --- | --- | --- | --- |
+| 0.5.3 | 10.19, 8.52, 9.04 | 10.04, 8.42, 8.90 | 991 | 80 to 84 |
+| Parts | 10.65, 9.01, 10.22 | 10.44, 8.86, 10.00 | 1,340 to 1,344 | 91 to 92 |
+
+The first version took 16% and 21% more CPU time in two runs on busy cores. Its profile showed the sync bits encoded a second time, a second copy of each
+chunk's blocks, and a device request for each chunk's records. The three were removed together, and not timed one by one.
+
+A chain of 13,000,000 slots, nearly all skipped, has as many parts as a full one. In one run of the dev profile on the loaded machine, each copy of its manifest had 26 MB,
+a start took 0.58 s, and archiving an epoch 0.31 to 0.33 s. Each commit still visits every chunk's entry.
 
 ## Wrong guesses
 
