@@ -38,6 +38,8 @@ validators are small, so records weigh more than at the default count, which was
 | 0.5.3 | 10.19, 8.52, 9.04 | 10.04, 8.42, 8.90 | 991 | 80 to 84 |
 | Parts | 10.65, 9.01, 10.22 | 10.44, 8.86, 10.00 | 1,340 to 1,344 | 91 to 92 |
 
+With `--cores 3`, 0.5.3 took 6.47, 6.58 and 5.19 s, and parts 6.93, 5.39 and 6.70 s: 4% more on average, and 6% more CPU time.
+
 The first version took 16% and 21% more CPU time in two runs on busy cores. Its profile showed the sync bits encoded a second time, a second copy of each
 chunk's blocks, and a device request for each chunk's records. The three were removed together, and not timed one by one.
 
