@@ -11,7 +11,7 @@ The length of the outage decides, and not the age of the backup. The node resume
 No rule is safe after that. The node can instead have been cut off with a follower, and have finalized alone. Its directories are then the same, and so is the view digest of the other validators' node
 (`supermajority_that_has_finalized_beside_an_absent_follower_is_silent`). Resuming would surround its lost votes and finalize a second chain, which was [F99](F99-all-validators-restored.md). Only the operator knows which case holds.
 
-It stays open, and `supermajority_resumes_from_an_old_backup_after_a_long_outage` is expected to fail. [The manual](../../docs/operating.md#restore-most-of-the-stake) now has the steps, which
+It stays open, and `supermajority_resumes_from_an_old_backup_after_a_long_outage` is expected to fail. [The manual](../../docs/operating.md#when-a-node-waits) now has the steps, which
 `supermajority_resumes_after_a_long_outage_once_its_copy_is_accepted` follows. On processes the node waited for 70 slots. After the steps it reported its former epoch 3, finality resumed, and no validator was slashed.
 
 A later independent test put 75% of the keys on a node that had never run, an epoch after their removal from the first. Such a directory equals one that has lost its record, so it waited too. The steps of a move now run a new node without keys first.
