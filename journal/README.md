@@ -46,6 +46,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [disk-jobs](disk-jobs.md): Fsyncs off the head thread
 - [authenticated-log](authenticated-log.md): A log that one scan can trust
 - [payload-store](payload-store.md): One place for a payload
+- [history-parts](history-parts.md): Parts, records and one manifest
 
 ## Network and node
 
