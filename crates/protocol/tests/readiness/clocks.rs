@@ -99,7 +99,10 @@ fn clock_lag_of_two_slots_that_every_peer_shares_repeats_no_vote() {
 
 #[test]
 fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() {
-    for (backup_slot, lag_slots) in [(100, 1), (100, 2), (126, 1), (126, 2)] {
+    let cases = [(100, 1), (100, 2), (126, 1), (126, 2)];
+    for ((backup_slot, lag_slots), is_rebooted) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut network = Network::new(&[20, 0, 80]);
         network.hosts[1].clock_offset_slots = -lag_slots;
         network.run_slots(backup_slot);
@@ -112,9 +115,17 @@ fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() 
         assert_eq!(network.hosts[0].votes.last().unwrap().0.slot, 128);
         (network.hosts[0].side, network.hosts[0].clock_offset_slots) = (1, -lag_slots);
         network.hosts[0].is_boot_clock_offset = true;
+        let lost_vote_count = network.hosts[0].votes.len();
+        network.hosts[0].boot_count += u8::from(is_rebooted);
         network.restore_node(0, backup);
         network.run_slots(40);
-        assert_silent(&network, 0, "evidence");
+        // Without a marker, votes from before the start are an answer on a clock that lags by two slots.
+        if is_rebooted && lag_slots == 2 {
+            assert!(network.hosts[0].votes[lost_vote_count].0.slot > 128, "{backup_slot}");
+            assert_eq!(get_first_report(&network, 0).1, 2, "{backup_slot}");
+        } else {
+            assert_silent(&network, 0, "evidence");
+        }
     }
 }
 

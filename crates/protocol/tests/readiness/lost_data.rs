@@ -24,21 +24,27 @@ fn wipe_data_beside_a_stale_host(stake_percentages: [u64; 4]) -> Network {
     network
 }
 
+/// Host 1 has a current record, so its keys that have not voted with source 2 vote on the stale chain.
 #[test]
-fn node_that_lost_its_data_neither_votes_on_a_stale_chain_nor_releases_a_restored_node() {
-    let get_reason =
-        |network: &Network| network.get_node(1).get_signing_status().reason.map(|it| it.get_name());
+fn node_that_lost_its_data_neither_lowers_a_source_nor_releases_a_restored_node() {
+    let assert_sources_are_kept = |network: &Network| {
+        let votes = network.hosts[1].votes.iter().filter(|(data, _)| data.source.epoch == 2);
+        let status = network.get_node(1).get_signing_status();
+        assert_eq!(status.reason.map(|reason| reason.get_name()), Some("source_too_low"));
+        assert_eq!(status.not_signing_count, votes.map(|(_, it)| it.len()).sum::<usize>());
+    };
     let mut network = wipe_data_beside_a_stale_host([20, 40, 15, 25]);
     assert_silent(&network, 0, "fence");
-    assert_eq!(get_reason(&network), Some("source_too_low"));
+    assert_sources_are_kept(&network);
     // The second process finds recent blocks in its data directory.
     network.start_node(1);
     network.run_slots(24);
     assert_silent(&network, 0, "fence");
-    assert_eq!(get_reason(&network), Some("source_too_low"));
+    assert_sources_are_kept(&network);
     network.hosts[3].side = 1;
     network.run_slots(140);
-    assert!(get_first_report(&network, 0).1 >= 2 && has_voted(&network, 1));
+    assert!(get_first_report(&network, 0).1 >= 2 && get_finalized_epoch(&network, 1) >= 2);
+    assert_eq!(network.get_node(1).get_signing_status().reason, None);
 }
 
 /// Host 1 resumes with its intact record, and its PTC votes are then majority votes.

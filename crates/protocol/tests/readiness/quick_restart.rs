@@ -126,7 +126,9 @@ fn status_omits_a_dead_fork_after_a_heal() {
     assert_eq!(get_finalized_epoch(&network, 0), 2);
     let [status, expected] = [0, 2].map(|index| &network.hosts[index].last_status);
     assert!(status.leaves.iter().all(|leaf| network.get_node(2).get_chain().has_block(leaf.root)));
-    assert_eq!(status.votes, expected.votes);
+    // The other entry is the block that has finalized epoch 2 on host 0.
+    assert_eq!(Vec::from_iter(status.leaves.iter().map(|leaf| leaf.slot)), [141, 129]);
+    assert_eq!((&status.leaves[..1], &status.votes), (&expected.leaves[..], &expected.votes));
 }
 
 #[test]

@@ -258,7 +258,10 @@ fn promises_hold_when_a_recent_backup_hides_a_heal() {
 
 #[test]
 fn promises_hold_without_excuses_after_restores_from_copied_files() {
-    check_seeds(Family::FileRestore, 0..4, "partitions old_keys_directories slow_clocks");
+    let counters =
+        check_seeds(Family::FileRestore, 0..4, "partitions old_keys_directories slow_clocks");
+    // The operator's consent excuses conflicting signatures in any family.
+    assert_eq!(counters.get_count("runs_ended_outside_assumptions"), 0);
 }
 
 #[test]
@@ -268,7 +271,8 @@ fn promises_hold_after_power_losses_and_snapshots_without_a_trace() {
 
 #[test]
 fn moved_keys_sign_nothing_slashable_and_resume() {
-    check_seeds(Family::MovedKeys, 0..3, "key_moves");
+    let counters = check_seeds(Family::MovedKeys, 0..3, "key_moves");
+    assert_eq!(counters.get_count("runs_ended_outside_assumptions"), 0);
 }
 
 #[test]

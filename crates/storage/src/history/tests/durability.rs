@@ -122,6 +122,10 @@ fn damage_to_any_file_is_never_served_and_is_fetched_again() {
             if name.starts_with("data-") || name == "records" {
                 assert_ne!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0, "{context}");
             }
+            // Only this file has nothing but blocks, which the node cannot rebuild.
+            if name == "data-0" {
+                assert!(!reader.get_coverage().is_complete(), "{context}");
+            }
             backfill(&mut store, &peer).unwrap();
             read_all_history(&reader, &peer, ANCHOR_SLOT);
             backfill(&mut store, &peer).unwrap();
@@ -170,6 +174,12 @@ fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
         // One disk block has at most 20 of these payloads.
         let failed_counts = [(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count);
         assert!(matches!(failed_counts, [1..=20, 0]), "{failed_counts:?}");
+        let reader = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader();
+        let is_lost =
+            |slot: &Slot| reader.get_payload(*slot).ok() != HOLDER.get_payload(*slot).ok();
+        let lost_count = (0..600).filter(is_lost).count() as u64;
+        // The truncation also covers the payload of the anchor's block.
+        assert_eq!(lost_count + u64::from(is_truncated), failed_counts[0]);
         let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), HistoryOptions::default());
         store.set_anchor(CHAIN.get_anchor(8500)).unwrap();
         backfill(&mut store, &HOLDER).unwrap();
