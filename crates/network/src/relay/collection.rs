@@ -107,7 +107,8 @@ impl SeatVote {
     }
 }
 
-/// Sums those of `votes` that are disjoint from the ones before them.
+/// Sums those of `votes` that are disjoint from the ones before them. Returns `None` if their keys cancel:
+/// peers would refuse the sum, and the votes are flooded singly when they are due.
 fn merge_votes<'a>(
     votes: impl Iterator<Item = &'a SeatVote>,
     scheme: SignatureScheme,
@@ -120,7 +121,8 @@ fn merge_votes<'a>(
             signatures.push(&vote.signature);
         }
     }
-    Some(SeatVote { subject: subject?, seats, signature: scheme.aggregate(signatures)? })
+    let signature = scheme.aggregate(signatures).filter(|sum| !scheme.is_refused_identity(sum))?;
+    Some(SeatVote { subject: subject?, seats, signature })
 }
 
 /// A valid vote on its way to a collector.
@@ -376,5 +378,27 @@ impl Relay {
             it.due_at
         });
         self.collection.deadline = due_times.min();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn votes_whose_keys_cancel_are_not_merged() {
+        let scheme = SignatureScheme::Bls;
+        let subject = Subject { slot: 1, beacon_block_root: Root::ZERO, payload_present: None };
+        let mut votes = [0, 1].map(|seat| SeatVote {
+            subject,
+            seats: PositionSet::from_positions([seat]),
+            signature: scheme.sign(&SecretKey([1; 32].into()), Root::ZERO),
+        });
+        assert!(merge_votes(votes.iter(), scheme).is_some());
+        // This bit of a compressed point is its sign.
+        votes[1].signature.0[0] ^= 0x20;
+        assert!(merge_votes(votes.iter(), scheme).is_none());
     }
 }

@@ -32,17 +32,30 @@ impl Aggregate {
     }
 }
 
+/// Returns the sum of the disjoint `parts`, or `None` if there is none.
+fn sum_parts(parts: &[&Aggregate], scheme: SignatureScheme) -> Option<Aggregate> {
+    let (first, others) = parts.split_first()?;
+    let mut sum = Aggregate::clone(first);
+    if !others.is_empty() {
+        others.iter().for_each(|part| sum.signers.insert_all(&part.signers));
+        sum.signature = scheme.aggregate(parts.iter().map(|part| &part.signature))?;
+    }
+    Some(sum)
+}
+
 /// Merges disjoint `parts` greedily, largest first. The results cover every signer, and each adds a
-/// signer to those before it.
+/// signer to those before it. None has the identity as its signature, which would invalidate a block,
+/// so a local part whose own keys cancel is omitted.
 pub fn merge_aggregates<'a>(
     parts: impl IntoIterator<Item = &'a Aggregate>,
     scheme: SignatureScheme,
 ) -> Vec<Aggregate> {
     let mut remaining: Vec<&Aggregate> = parts.into_iter().collect();
+    remaining.retain(|part| !scheme.is_refused_identity(&part.signature));
     remaining.sort_by_cached_key(|part| Reverse(part.signers.count_members()));
     let (mut merged, mut covered) = (Vec::new(), PositionSet::default());
     while !remaining.is_empty() {
-        let (mut signers, mut signatures) = (PositionSet::default(), Vec::new());
+        let (mut signers, mut selected) = (PositionSet::default(), Vec::new());
         remaining.retain(|part| {
             if part.signers.is_subset(&covered) {
                 return false;
@@ -51,16 +64,18 @@ pub fn merge_aggregates<'a>(
             if is_disjoint {
                 signers.insert_all(&part.signers);
                 covered.insert_all(&part.signers);
-                signatures.push(&part.signature);
+                selected.push(*part);
             }
             !is_disjoint
         });
-        let signature = match signatures[..] {
-            [] => None,
-            [signature] => Some(*signature),
-            _ => scheme.aggregate(signatures),
-        };
-        merged.extend(signature.map(|signature| Aggregate { signers, signature }));
+        match sum_parts(&selected, scheme) {
+            // The last part is not the identity, so neither is the sum of the others.
+            Some(sum) if scheme.is_refused_identity(&sum.signature) => {
+                let (others, last) = selected.split_at(selected.len() - 1);
+                merged.extend([others, last].into_iter().filter_map(|it| sum_parts(it, scheme)));
+            }
+            sum => merged.extend(sum),
+        }
     }
     merged
 }
@@ -126,7 +141,44 @@ impl AggregateSet {
 
 #[cfg(test)]
 mod tests {
+    use cassowary_types::{Root, SecretKey};
+
     use super::*;
+
+    #[test]
+    fn merged_aggregates_verify_if_keys_cancel() {
+        let (scheme, message) = (SignatureScheme::Bls, Root::ZERO);
+        let secret_keys = [1, 2].map(|byte| SecretKey([byte; 32].into()));
+        let [key, other_key] = secret_keys.each_ref().map(|it| scheme.derive_public_key(it));
+        let [signature, other_signature] = secret_keys.map(|it| scheme.sign(&it, message));
+        // This bit of a compressed point is its sign.
+        let mut negated_signature = signature;
+        negated_signature.0[0] ^= 0x20;
+        let keys = [key, scheme.negate_key(&key), other_key];
+        let create_part = |positions: &[usize], signature| Aggregate {
+            signers: PositionSet::from_positions(positions.iter().copied()),
+            signature,
+        };
+        let [first, opposite, other, identity] = &[
+            create_part(&[0], signature),
+            create_part(&[1], negated_signature),
+            create_part(&[2], other_signature),
+            create_part(&[0, 1], scheme.get_empty_signature()),
+        ];
+        for (parts, expected_signers) in [
+            (vec![first, opposite], vec![vec![0], vec![1]]),
+            (vec![first, opposite, other], vec![vec![0, 1, 2]]),
+            (vec![identity], vec![]),
+        ] {
+            let merged = merge_aggregates(parts, scheme);
+            let signers = Vec::from_iter(merged.iter().map(|it| Vec::from_iter(it.signers.iter())));
+            assert_eq!(signers, expected_signers);
+            for Aggregate { signers, signature } in &merged {
+                let signer_keys = signers.iter().map(|position| &keys[position]);
+                assert!(scheme.fast_aggregate_verify(signer_keys, message, signature));
+            }
+        }
+    }
 
     #[test]
     fn set_with_one_part_allocates_only_what_it_counts() {

@@ -201,6 +201,12 @@ impl SignatureScheme {
         dispatch!(self, aggregate(signatures.into_iter()))
     }
 
+    /// Returns whether `signature` is the BLS identity, which never verifies. Valid signatures sum to it if
+    /// their keys cancel, and anybody can deposit such keys. See `journal/bugs/F440-keys-that-cancel.md`.
+    pub fn is_refused_identity(self, signature: &Signature) -> bool {
+        self == Self::Bls && *signature == bls::get_empty_signature()
+    }
+
     /// Returns the sum of `keys`, or `None` if one is not a valid encoding.
     pub fn aggregate_keys<'a>(
         self,
