@@ -100,7 +100,7 @@ pub enum LedgerError {
     BelowMinimumBalance { amount: Gwei, minimum: Gwei },
     #[error("the chain has its limit of {MAX_LIST_LENGTH} accounts")]
     AccountLimit,
-    #[error("key {key} is already registered, or repeated", key = .0.0)]
+    #[error("key {key} is already registered or deposited, or repeated", key = .0.0)]
     RepeatedKey(PublicKey),
     #[error("{role} {index} is not registered")]
     UnknownIndex { role: Role, index: u64 },

@@ -8,7 +8,7 @@ use super::proofs::{PossessionClaim, verify_possession_claims};
 use super::verifier::{SignatureCheck, Verifier};
 use crate::fields::*;
 use crate::ledger::{AccountRow, Ledger};
-use crate::{BeaconState, BlockError, LedgerError, MAX_LIST_LENGTH};
+use crate::{BeaconState, BlockError, LedgerError, MAX_LIST_LENGTH, PendingDeposit};
 
 fn require(condition: bool, error: LedgerError) -> Result<(), LedgerError> {
     if condition { Ok(()) } else { Err(error) }
@@ -81,6 +81,16 @@ pub fn admit_operation(
     }
     let verifier = Verifier { config, check: SignatureCheck::Immediate };
     state.verify_operation_signature(operation, verifier)?;
+    // After the signature, since it reads the whole queue. Another owner's deposit can have an invalid proof.
+    if !deposits.is_empty() {
+        let is_repeated = |pending: &PendingDeposit| {
+            (pending.role, pending.owner) == (role, message.sender)
+                && deposits.iter().any(|deposit| deposit.key == pending.key)
+        };
+        if let Some(pending) = state.iter_pending_deposits().find(is_repeated) {
+            return Err(LedgerError::RepeatedKey(pending.key));
+        }
+    }
     let claims = PossessionClaim::from_operation(message, config);
     let results = verify_possession_claims(&claims, &state.registry, config.signature_scheme);
     let unproven = deposits.iter().zip(results).find(|(_, is_proven)| !is_proven);

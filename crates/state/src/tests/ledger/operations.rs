@@ -259,3 +259,17 @@ fn account_proof_verifies_only_its_own_values() {
         assert_eq!(proof.verify(&key, state_root), None);
     }
 }
+
+#[test]
+fn pool_refuses_a_key_that_the_senders_pending_deposit_has() {
+    let mut builder = create_builder(64);
+    let [first, repeated] = [32, 64].map(|increments| builder.build_deposits(0, 1, increments));
+    let key = repeated.get_deposits().1[0].key;
+    send_action(&mut builder, 0, first);
+    let admit_action = |action| {
+        let operation = builder.sign_operation(0, action);
+        admit_operation(builder.get_state(), &operation, builder.get_config())
+    };
+    assert_eq!(admit_action(repeated), Err(LedgerError::RepeatedKey(key)));
+    assert_eq!(admit_action(builder.build_deposits(0, 1, 64)), Ok(()));
+}
