@@ -155,6 +155,47 @@ async fn transfer_succeeds_only_after_finality_and_a_rerun_after_a_kill_pays_not
 }
 
 #[tokio::test]
+async fn keys_do_not_share_a_state_file_or_a_request() {
+    let mut fixture = Fixture::start_with_accounts(5, 2048, 2).await;
+    for (name, new_name) in [("account.json", "key.0"), ("recipient.json", "key.1")] {
+        std::fs::rename(fixture.get_path(name), fixture.get_path(new_name)).unwrap();
+    }
+    let transfer = format!("{} --state-file shared", fixture.format_transfer());
+    let mut wallet = fixture.start_wallet(&format!("{transfer} --key key.0"));
+    fixture.run_until(|it| it.included.len() == 1).await;
+    wallet.kill().await.unwrap();
+    for key in ["key.1", "key.0"] {
+        fixture.run_wallet(&format!("{transfer} --key {key}")).await.unwrap();
+        fixture.run_wallet(&format!("balance --key {key}")).await.unwrap();
+    }
+    assert_eq!((fixture.included.len(), fixture.get_finalized_nonce()), (2, 1));
+    let paths = std::fs::read_dir(fixture.directory.path()).unwrap().map(|it| it.unwrap().path());
+    assert_eq!(paths.filter(|path| path.extension() == Some("wallet".as_ref())).count(), 2);
+}
+
+#[tokio::test]
+async fn deposit_replaces_only_the_files_of_a_run_that_was_killed_before_its_key_file() {
+    let mut fixture = Fixture::start(5, 2048).await;
+    let config = fixture.node.config.clone();
+    let create_records = |path: PathBuf| {
+        let keys = vec![derive_secret_key(SEED, 1000)];
+        KeyStore::create_directory_for_new_keys(&path, &config, keys).unwrap();
+        std::fs::remove_file(path.join("validator_keys.json")).unwrap();
+    };
+    let arguments = "deposit --count 2 --output-dir keys";
+    create_records(fixture.get_path("keys"));
+    let error = fixture.run_wallet(arguments).await.unwrap_err();
+    assert!(error.contains("not an empty directory"), "{error}");
+
+    let staging_directory = fixture.get_path("keys/.staging");
+    create_records(staging_directory.clone());
+    fixture.run_wallet(arguments).await.unwrap();
+    let store = KeyStore::open_directory(&fixture.get_path("keys"), &config).unwrap();
+    assert_eq!(store.validators.iter_pending_keys().count(), 2);
+    assert!(!staging_directory.exists());
+}
+
+#[tokio::test]
 async fn operation_that_the_node_takes_but_no_block_includes_fails_and_is_then_signed_again() {
     let mut fixture = Fixture::start(5, 2048).await;
     fixture.includes_operations = false;

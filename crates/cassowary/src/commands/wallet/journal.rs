@@ -41,7 +41,7 @@ pub enum Step {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Entries {
     pub proven_root: Option<ProvenRoot>,
-    /// By the hash of a request's actions.
+    /// By the hash of a request's sender and actions.
     pub requests: BTreeMap<Root, Vec<Step>>,
 }
 
@@ -60,7 +60,8 @@ impl Journal {
         config: &NetworkConfig,
     ) -> anyhow::Result<Self> {
         let network_id = &config.genesis_block_root.to_string()[2..10];
-        let path = path.unwrap_or_else(|| key_file.with_extension(format!("{network_id}.wallet")));
+        let path =
+            path.unwrap_or_else(|| key_file.with_added_extension(format!("{network_id}.wallet")));
         let file = File::open(key_file)?;
         let lock = match file.try_lock() {
             Err(TryLockError::WouldBlock) => None,

@@ -2,20 +2,19 @@
 
 mod finality;
 mod journal;
+mod new_keys;
 mod request;
 mod signer;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use cassowary_api::client::ApiClient;
 use cassowary_light_client::TrustError;
-use cassowary_node::builder::BuilderKey;
 use cassowary_state::{GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS, MIN_STAKE_INCREMENTS};
-use cassowary_storage::KeyStore;
 use cassowary_types::constants::{MAX_VALIDATOR_COUNT, MaxDeposits, MaxSubjects, SLOTS_PER_EPOCH};
 use cassowary_types::{
     Action, Deposit, Deposits, Gwei, NetworkConfig, OwnerChange, PublicKey, Role, SecretKey,
@@ -26,10 +25,11 @@ use typenum::Unsigned;
 
 use self::finality::{ProvenChain, TrustArguments};
 use self::journal::Journal;
+use self::new_keys::{obtain_builder_key, obtain_validator_keys};
 use self::request::Session;
-use self::signer::{Signer, find_key_file, read_validator_keys};
+use self::signer::{Signer, find_key_file};
 use crate::account_key::AccountKey;
-use crate::key_files::{check_output_directory, generate_secret_keys};
+use crate::key_files::generate_secret_keys;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node's finalized state is ahead of its light-client update for about a slot.
@@ -176,43 +176,6 @@ fn check_public_key(
     let scheme = config.signature_scheme;
     ensure!(scheme.is_valid_key(&key), "{name} {} is not a valid {scheme} public key", key.0);
     Ok(key)
-}
-
-/// Returns the keys of `directory`, after creating it durably unless an earlier run has.
-fn obtain_validator_keys(
-    directory: &Path,
-    count: usize,
-    config: &NetworkConfig,
-) -> anyhow::Result<Vec<SecretKey>> {
-    let Some(keys) = read_validator_keys(directory, config)? else {
-        check_output_directory(directory)?;
-        let keys = generate_secret_keys(count)?;
-        KeyStore::create_directory_for_new_keys(directory, config, keys.clone())?;
-        eprintln!("wrote {count} validator keys to {}", directory.display());
-        return Ok(keys);
-    };
-    ensure!(
-        keys.len() == count && keys.iter().all(|key| key.index.is_none()),
-        "--output-dir {} has other keys than a deposit with --count {count} creates",
-        directory.display()
-    );
-    Ok(keys.into_iter().map(|key| key.secret_key).collect())
-}
-
-/// Like `obtain_validator_keys`, for the key file `path` of a builder.
-fn obtain_builder_key(path: &Path, config: &NetworkConfig) -> anyhow::Result<SecretKey> {
-    if !path.try_exists()? {
-        let secret_key = generate_secret_keys(1)?.remove(0);
-        BuilderKey { builder_index: BuilderKey::NO_INDEX, secret_key }.save(path, config)?;
-        eprintln!("wrote the builder's key to {}", path.display());
-    }
-    let key = BuilderKey::load(path, config)?;
-    ensure!(
-        key.get_index().is_none(),
-        "--output {} has a registered builder's key",
-        path.display()
-    );
-    Ok(key.secret_key)
 }
 
 impl OperationCommand {

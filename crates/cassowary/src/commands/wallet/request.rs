@@ -67,7 +67,8 @@ impl Session {
 
     /// Returns once a finalized block includes each of `actions`, and prints the last such slot.
     pub async fn finalize_actions(&mut self, actions: &[Action]) -> anyhow::Result<()> {
-        let id = actions.iter().fold(Root::ZERO, |id, it| hash_pair(id, it.tree_hash_root()));
+        let sender_root = self.get_sender().tree_hash_root();
+        let id = actions.iter().fold(sender_root, |id, it| hash_pair(id, it.tree_hash_root()));
         let steps = self.journal.entries.requests.get(&id).cloned();
         let steps = steps.filter(|steps| steps.len() == actions.len());
         if steps.is_some() {

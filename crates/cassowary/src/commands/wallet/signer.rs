@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use crate::account_key::AccountKey;
 
-const VALIDATOR_KEYS_FILE: &str = "validator_keys.json";
+pub const VALIDATOR_KEYS_FILE: &str = "validator_keys.json";
 
 /// A validator's or a builder's key. One that was created for a deposit has no index in its file.
 #[derive(Deserialize)]
@@ -44,17 +44,11 @@ pub fn find_key_file(path: &Path) -> anyhow::Result<PathBuf> {
     path.canonicalize().with_context(|| format!("cannot open the key file {}", path.display()))
 }
 
-/// Returns the keys of the keys directory `directory`, or `None` if it has no key file. Unlike a
-/// `KeyStore`, it works while a node has locked the directory.
-pub fn read_validator_keys(
-    directory: &Path,
+/// Unlike a `KeyStore`, it works while a node has locked the keys directory.
+pub fn read_validator_key_file(
+    path: &Path,
     config: &NetworkConfig,
-) -> anyhow::Result<Option<Vec<SubjectKey>>> {
-    let path = directory.join(VALIDATOR_KEYS_FILE);
-    path.try_exists()?.then(|| read_validator_key_file(&path, config)).transpose()
-}
-
-fn read_validator_key_file(path: &Path, config: &NetworkConfig) -> anyhow::Result<Vec<SubjectKey>> {
+) -> anyhow::Result<Vec<SubjectKey>> {
     let ValidatorKeys { genesis_block_root, validators } = read_key_file(path)?;
     ensure!(
         genesis_block_root == config.genesis_block_root,
