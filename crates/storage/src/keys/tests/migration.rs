@@ -75,3 +75,17 @@ fn migration_keeps_the_floor_and_the_bounds_of_every_key_whichever_write_fails()
         }
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// F450: `last_current` is on the disk, so a snapshot restores it together with the record.
+    #[test]
+    fn snapshot_that_is_restored_just_before_the_upgrade_gets_no_fence() {
+        // Release 0.5.3 writes no marker, so nothing that it did after the snapshot is on the machine.
+        let snapshot = create_old_directory(true, Root::ZERO).copy_written();
+        let KeyStore { node, mut validators, .. } = open_on(&snapshot, &create_machine());
+        assert!(node.is_current() && validators.is_current());
+        assert_eq!(validators.claim_votes(&create_vote(3, 6), &[0]).len(), 1);
+    }
+}
