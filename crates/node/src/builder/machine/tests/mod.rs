@@ -59,6 +59,15 @@ fn slow_clock_is_corrected_by_the_blocks() {
 }
 
 #[test]
+fn genesis_block_does_not_advance_the_clock_before_genesis() {
+    let mut harness = start_publisher(&[Honest, Honest], 3, 10);
+    harness.now -= 8 * SLOT;
+    harness.restart_process();
+    harness.run_until(4.0);
+    assert_eq!(harness.list_won_slots()[1], [1, 2, 3]);
+}
+
+#[test]
 fn node_that_invents_early_blocks_does_not_advance_a_reveal() {
     let mut harness = start_publisher(&[Early, Honest], 3, 10);
     harness.run_until(4.0);
