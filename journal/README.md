@@ -91,6 +91,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [simulated-restores](simulated-restores.md): Simulating restores of several nodes
 - [cost-of-0.5.0](cost-of-0.5.0.md): The main job, timed against 0.4.0
 - [figures-0.3.0](figures-0.3.0.md): The figures of release 0.3.0
+- [cost-of-0.6.0](cost-of-0.6.0.md): What the redesigns of 0.6.0 cost in the shipped scenarios
 
 ## Bugs
 
@@ -380,6 +381,11 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F412](bugs/F412-full-btrfs-blocks-lower-retention.md): On a full btrfs volume, a lower retention could not free space
 - [F413](bugs/F413-time-namespace-stops-node.md): a time namespace stops a node
 - [F421](bugs/F421-stray-file-blocks-start.md): a stray file in `chain/` stops every start
+- [F440](bugs/F440-keys-that-cancel.md): Two deposited keys invalidated every honest block
+- [F441](bugs/F441-shared-wallet-state.md): A killed transfer paid twice if two keys shared a state file
+- [F442](bugs/F442-killed-deposit-cannot-rerun.md): A deposit that was killed while it wrote its keys could not be rerun
+- [F443](bugs/F443-repeated-pending-deposit.md): A deposit that was refunded was reported as a success
+- [F450](bugs/F450-snapshot-before-the-upgrade.md): a snapshot that is restored just before the upgrade gets no fence
 - [K1](bugs/K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](bugs/K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](bugs/K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality
