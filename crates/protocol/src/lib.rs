@@ -8,6 +8,7 @@ mod import;
 mod node;
 pub mod operations;
 pub mod readiness;
+pub mod signer;
 pub mod start;
 pub mod sync;
 #[cfg(test)]

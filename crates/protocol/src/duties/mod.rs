@@ -1,36 +1,33 @@
 //! When the local validators propose, vote and aggregate.
 
-mod duplicates;
-mod outbox;
+mod link;
 mod proposal;
-mod signer;
-mod status;
 #[cfg(test)]
 mod tests;
 mod voting;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cassowary_state::{BeaconState, BlockError, StateError};
 use cassowary_storage::{DiskJob, KeysError, SlashingProtection, StorageError};
-use cassowary_types::p2p::NetworkCommand;
-use cassowary_types::{Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch};
+use cassowary_types::p2p::{NetworkCommand, Topic};
+use cassowary_types::{Encode, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch};
 
-use self::outbox::{Outbox, SignedMessage};
-pub use self::proposal::{Proposal, get_bid_parents};
-use self::signer::Signer;
-pub use self::signer::{FenceEvidence, SigningPermit};
-pub use self::status::{NotSigningReason, SigningStatus};
+use self::link::SignerLink;
+pub use self::proposal::get_bid_parents;
 use self::voting::Voter;
 use crate::chain::{Chain, LookupError, SyncMode};
+use crate::signer::{
+    BlockInputsRequest, KeyList, MAX_OVERDUE_SLOT_COUNT, SignRequest, SignedMessage, Signer,
+};
+pub use crate::signer::{FenceEvidence, NotSigningReason, Proposal, SigningPermit, SigningStatus};
 use crate::votes::Pools;
 
 /// Twelfths of a slot after which validators vote without the slot's block.
-const VOTE_DEADLINE_TWELFTHS: u32 = 3;
+pub(crate) const VOTE_DEADLINE_TWELFTHS: u32 = 3;
 /// Twelfths of a slot after which the PTC reports the payload missing.
 const PTC_DEADLINE_TWELFTHS: u32 = 6;
-/// The votes of at most this many slots are signed late, after the node was too busy for them.
-const MAX_OVERDUE_SLOT_COUNT: Slot = 16;
 
 /// Only `Storage` is fatal. The others cost one duty.
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +62,8 @@ fn skip_failed_duty<T: Default>(result: Result<T, DutyError>) -> Result<T, Stora
 struct SlotProgress {
     slot: Slot,
     has_proposed: bool,
+    /// The request whose signatures the slot's block waits for.
+    awaited_inputs: Option<BlockInputsRequest>,
     has_voted: bool,
     has_sync_voted: bool,
     has_ptc_voted: bool,
@@ -77,14 +76,13 @@ struct SlotProgress {
 #[derive(Debug)]
 pub struct Duties {
     config: NetworkConfig,
-    signer: Signer,
+    signer: SignerLink,
     progress: SlotProgress,
-    outbox: Outbox,
     pub(crate) paused_slots: Vec<Range<Slot>>,
     /// The slots of the last downtime, until their votes have been signed.
     missed_slots: Range<Slot>,
-    /// The numbers of registered keys and of pending local keys after the last `assign_indices`.
-    lookup_counts: (usize, usize),
+    /// The keys that the pools know.
+    registered_keys: Arc<KeyList>,
 }
 
 impl Duties {
@@ -95,40 +93,33 @@ impl Duties {
         keys: SlashingProtection,
         start_time: Timestamp,
     ) -> Result<Self, KeysError> {
-        let config = chain.get_config().clone();
-        let registry = chain.get_registry();
-        keys.check_registry(|index| registry.get_validator_key(index.into()).copied())?;
         let mut duties = Self {
-            config,
-            signer: Signer::new(keys, chain, start_time),
+            config: chain.get_config().clone(),
+            signer: SignerLink::new(chain, keys, start_time)?,
             progress: SlotProgress::default(),
-            outbox: Outbox::default(),
             paused_slots: Vec::new(),
             missed_slots: 0..0,
-            lookup_counts: (0, 0),
+            registered_keys: Arc::default(),
         };
-        duties.assign_indices(chain);
         duties.register_validators(pools);
         Ok(duties)
     }
 
     /// Tells `pools` which validators are local.
-    pub fn register_validators(&self, pools: &mut Pools) {
-        pools.set_local_validators(
-            self.signer.keys.get_keys().iter().map(|key| key.index).collect(),
-        );
+    pub fn register_validators(&mut self, pools: &mut Pools) {
+        self.registered_keys = self.get_key_list().clone();
+        pools.set_local_validators(self.registered_keys.indices.clone());
     }
 
-    /// Gives the pending keys that the registry lists their indices, and returns whether there were any.
-    fn assign_indices(&mut self, chain: &Chain) -> bool {
-        let (keys, registered_keys) =
-            (&mut self.signer.keys, chain.get_registry().get_validator_keys());
-        if self.lookup_counts == (registered_keys.len(), keys.get_pending_count()) {
-            return false;
-        }
-        let assigned_count = keys.assign_indices(|key| registered_keys.find(key)?.try_into().ok());
-        self.lookup_counts = (registered_keys.len(), keys.get_pending_count());
-        assigned_count > 0
+    /// See `Signer::get_key_list`.
+    pub fn get_key_list(&self) -> &Arc<KeyList> {
+        self.signer.get_key_list()
+    }
+
+    /// Returns the signer of the node's own keys, whose record the caller may then write.
+    pub fn get_signer_mut(&mut self, chain: &Chain) -> Result<&mut Signer, StorageError> {
+        self.signer.finish_source_jobs(chain)?;
+        Ok(&mut self.signer.local)
     }
 
     /// Allows signing as far as the keys' fence does, and records that fence for a new `permit`.
@@ -141,7 +132,7 @@ impl Duties {
 
     /// Ends the fences that `evidence` allows. Call it only after `enable`.
     pub fn end_fences(&mut self, evidence: FenceEvidence) {
-        self.signer.end_fences(evidence);
+        self.signer.local.end_fences(evidence);
     }
 
     /// Withholds signatures until `enable`, for a node that must catch up again.
@@ -152,7 +143,7 @@ impl Duties {
 
     /// Keeps signing although another node runs the same keys, for a test network's equivocators.
     pub fn allow_duplicate_keys(&mut self) {
-        self.signer.detector.ignore_until(Slot::MAX);
+        self.signer.local.ignore_signatures_until(Slot::MAX);
     }
 
     pub fn get_signing_status(&self) -> SigningStatus {
@@ -160,17 +151,17 @@ impl Duties {
     }
 
     pub fn get_keys(&self) -> &SlashingProtection {
-        &self.signer.keys
+        self.signer.local.get_keys()
     }
 
     /// Returns the new job for the signing record, if `may_write_record`.
     pub fn take_job(&mut self, chain: &Chain, now: Timestamp) -> Option<DiskJob> {
-        self.may_write_record(chain, now).then(|| self.signer.keys.take_job()).flatten()
+        self.may_write_record(chain, now).then(|| self.signer.local.take_job()).flatten()
     }
 
     /// Records the end of each job, without waiting for one.
     pub fn apply_job_results(&mut self) -> Result<(), StorageError> {
-        self.signer.keys.apply_job_results()
+        self.signer.local.apply_job_results()
     }
 
     /// Returns whether every source that is usable at `now` is durable, and otherwise begins to sync it.
@@ -184,7 +175,7 @@ impl Duties {
     /// is at most a slot away once the chain has started.
     pub fn get_next_deadline(&self, pools: &Pools, now: Timestamp) -> Timestamp {
         let slot = self.config.get_slot_at(now);
-        let has_duties = !self.signer.keys.get_keys().is_empty();
+        let has_duties = !self.get_key_list().indices.is_empty();
         let duty_deadlines = [0, VOTE_DEADLINE_TWELFTHS, PTC_DEADLINE_TWELFTHS]
             .map(|twelfths| self.config.get_slot_time(slot, twelfths))
             .into_iter()
@@ -204,27 +195,25 @@ impl Duties {
         commands: &mut Vec<NetworkCommand>,
     ) -> Result<Option<Proposal>, StorageError> {
         let slot = self.config.get_slot_at(now);
-        if self.assign_indices(chain) {
+        self.signer.observe_network(pools.take_local_signers(), chain, slot);
+        if !Arc::ptr_eq(&self.registered_keys, self.get_key_list()) {
             self.register_validators(pools);
         }
-        self.signer.observe_network(pools.take_local_signers(), chain, slot);
-        if !self.signer.has_permit() {
-            self.discard_signed_messages();
-        }
-        self.outbox.remove_expired(slot);
         // The votes of a proposer's node are for its block.
-        if !self.outbox.has_proposal() {
-            let messages = self.sign_due_messages(chain, pools, now)?;
-            self.outbox.add_messages(messages, &self.signer.keys, slot);
-        }
-        if chain.get_sync_mode() == SyncMode::Inline {
-            self.signer.commit_record(chain)?;
-        }
-        while let Some(message) = self.outbox.take_covered(&self.signer.keys) {
-            if let Some(proposal) = skip_failed_duty(message.publish(chain, pools, now, commands))?
-            {
+        if !self.signer.local.has_proposal() && self.begin_slot(now) {
+            self.request_block_inputs(chain, pools)?;
+            if let Some(proposal) = self.handle_signed_messages(chain, pools, now, commands)? {
                 return Ok(Some(proposal));
             }
+            if !self.signer.local.has_proposal() {
+                self.request_votes(chain, pools, now)?;
+            }
+        }
+        if chain.get_sync_mode() == SyncMode::Inline {
+            self.get_signer_mut(chain)?.commit_record()?;
+        }
+        if let Some(proposal) = self.handle_signed_messages(chain, pools, now, commands)? {
+            return Ok(Some(proposal));
         }
         for (topic, bytes) in pools.take_due_messages(chain, now)? {
             commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
@@ -234,27 +223,71 @@ impl Duties {
 
     /// Drops the messages that wait for their signing record.
     pub fn discard_signed_messages(&mut self) {
-        self.outbox = Outbox::default();
+        self.signer.local.discard_messages();
     }
 
-    fn sign_due_messages(
+    /// Applies the signed votes and queues their publication, up to the first proposal.
+    fn handle_signed_messages(
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
         now: Timestamp,
-    ) -> Result<Vec<SignedMessage>, StorageError> {
-        let mut messages = Vec::new();
-        if !self.begin_slot(now) {
-            return Ok(messages);
+        commands: &mut Vec<NetworkCommand>,
+    ) -> Result<Option<Proposal>, StorageError> {
+        while let Some(message) = self.signer.take_message() {
+            let (topic, bytes) = match &message {
+                SignedMessage::BlockInputs(inputs) => {
+                    if self.progress.awaited_inputs.take_if(|it| *it == inputs.request).is_some()
+                        && let Some(block) =
+                            skip_failed_duty(proposal::build_block(chain, pools, inputs).map(Some))?
+                    {
+                        let clock_slot = self.config.get_slot_at(now);
+                        self.signer.send_request(SignRequest::Block(block), clock_slot);
+                    }
+                    continue;
+                }
+                SignedMessage::Proposal(proposal) => return Ok(Some(proposal.clone())),
+                SignedMessage::Vote(vote) => {
+                    (Topic::SubnetVote(vote.subnet), vote.attestation.as_ssz_bytes())
+                }
+                SignedMessage::SyncVote(vote) => (Topic::SyncVote, vote.as_ssz_bytes()),
+                SignedMessage::PtcVote(vote) => (Topic::PtcVote, vote.as_ssz_bytes()),
+            };
+            match &message {
+                SignedMessage::Vote(vote) => {
+                    pools.add_local_vote(chain, vote.subnet, &vote.attestation, now)?
+                }
+                _ => pools.handle_gossip(chain, topic, &bytes, now)?,
+            };
+            commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
         }
+        Ok(None)
+    }
+
+    fn request_block_inputs(
+        &mut self,
+        chain: &mut Chain,
+        pools: &mut Pools,
+    ) -> Result<(), StorageError> {
         let slot = self.progress.slot;
         if !std::mem::replace(&mut self.progress.has_proposed, true) {
             proposal::score_previous_builder(chain, pools, slot)?;
-            let result = proposal::propose_block(chain, pools, &mut self.signer, slot);
-            if let Some(proposal) = skip_failed_duty(result)? {
-                return Ok(vec![SignedMessage::Proposal(proposal.into())]);
+            let request = skip_failed_duty(proposal::find_proposal(chain, &self.signer, slot))?;
+            self.progress.awaited_inputs = request;
+            if let Some(request) = request {
+                self.signer.send_request(SignRequest::BlockInputs(request), slot);
             }
         }
+        Ok(())
+    }
+
+    fn request_votes(
+        &mut self,
+        chain: &mut Chain,
+        pools: &Pools,
+        now: Timestamp,
+    ) -> Result<(), StorageError> {
+        let slot = self.progress.slot;
         // Before a later block, the votes of many slots could outweigh it for the other branch of its parent.
         // The signing record refuses those that were cast before the downtime.
         let has_later_block = chain.get_head().slot >= self.missed_slots.end;
@@ -263,22 +296,21 @@ impl Duties {
         let first_slot = missed_slots.start.max(slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT));
         let missed_slots = first_slot..missed_slots.end;
         let mut voter =
-            Voter { chain, pools, signer: &mut self.signer, messages: &mut messages, now };
+            Voter { chain, pools, signer: &mut self.signer, now };
         for overdue_slot in missed_slots.chain(std::mem::take(&mut self.progress.overdue_slots)) {
             if self.paused_slots.iter().any(|slots| slots.contains(&overdue_slot)) {
                 continue;
             }
             skip_failed_duty(sign_overdue_votes(&mut voter, overdue_slot))?;
         }
-        skip_failed_duty(sign_slot_votes(&mut voter, &mut self.progress, &self.config))?;
-        Ok(messages)
+        skip_failed_duty(sign_slot_votes(&mut voter, &mut self.progress, &self.config))
     }
 
     /// Moves to the slot of `now`, and returns whether the local validators may sign in it.
     fn begin_slot(&mut self, now: Timestamp) -> bool {
         let slot = self.config.get_slot_at(now);
         if !self.signer.may_sign_slot(slot)
-            || self.signer.keys.get_keys().is_empty()
+            || self.get_key_list().indices.is_empty()
             || self.paused_slots.iter().any(|slots| slots.contains(&slot))
             || now < self.config.get_slot_start(0)
         {
@@ -309,7 +341,7 @@ fn sign_slot_votes(
     let is_vote_due = voter.now >= config.get_slot_time(slot, VOTE_DEADLINE_TWELFTHS);
     let has_block = voter.chain.iter_blocks(slot).next().is_some();
     let needs_sync_vote =
-        !has_sync_voted && (is_vote_due || !voter.signer.detector.is_probe_slot(slot));
+        !has_sync_voted && (is_vote_due || !voter.signer.is_probe_slot(slot));
     let needs_head_vote = (!has_voted || needs_sync_vote) && (has_block || is_vote_due);
     if !needs_head_vote && (has_ptc_voted || !has_block) {
         return Ok(());
@@ -352,10 +384,10 @@ fn sign_head_votes(
     let payload_present = head.slot < slot && head.payload_status == PayloadStatus::Full;
     voter.sign_votes(state, state.build_attestation_data(slot, payload_present)?)?;
     // Reserving now keeps the fsync out of the latency of the PTC vote and of the next block.
-    if voter.signer.keys.may_sign(state.get_proposer_index(slot + 1)?) {
-        voter.signer.keys.reserve_slot(slot + 1);
+    if voter.signer.may_sign(state.get_proposer_index(slot + 1)?) {
+        voter.send_request(SignRequest::Reservation(slot + 1));
     } else if head.slot == slot && !voter.find_ptc_seats(head)?.is_empty() {
-        voter.signer.keys.reserve_slot(slot);
+        voter.send_request(SignRequest::Reservation(slot));
     }
     Ok(())
 }

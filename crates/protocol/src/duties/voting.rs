@@ -1,56 +1,38 @@
-//! Signing of committee votes, sync votes and PTC votes.
+//! The requests for committee votes, sync votes and PTC votes.
 
 use cassowary_state::BeaconState;
-use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    AttestationData, Domain, Encode, Head, PayloadAttestationData, PositionSet, Root, Slot,
-    SyncVote, Timestamp, TreeHash, ValidatorIndex,
+    AttestationData, Head, PayloadAttestationData, Slot, Timestamp, ValidatorIndex,
 };
 
 use super::DutyError;
-use super::outbox::SignedMessage;
-use super::signer::Signer;
+use super::link::SignerLink;
 use crate::chain::Chain;
-use crate::votes::{Aggregate, DutyMessage, Pools};
+use crate::signer::{Member, PtcVoteRequest, SignRequest, SyncVoteRequest, VoteRequest};
+use crate::votes::Pools;
 
-/// A local validator and its position or seat in a committee.
-type Member = (usize, ValidatorIndex);
-
-/// Signs for the local validators.
+/// Requests the signatures of the local validators.
 pub struct Voter<'a> {
     pub chain: &'a mut Chain,
     pub pools: &'a Pools,
-    pub signer: &'a mut Signer,
-    pub messages: &'a mut Vec<SignedMessage>,
+    pub signer: &'a mut SignerLink,
     pub now: Timestamp,
 }
 
 impl Voter<'_> {
-    /// Signs one pre-aggregated vote per subnet.
+    pub fn send_request(&mut self, request: SignRequest) {
+        self.signer.send_request(request, self.chain.get_config().get_slot_at(self.now));
+    }
+
     pub fn sign_votes(
         &mut self,
         state: &BeaconState,
         data: AttestationData,
     ) -> Result<(), DutyError> {
-        let committee = state.get_committee(data.slot)?;
-        let candidates = Vec::from_iter(self.find_local_members(&committee).iter().map(|it| it.1));
-        let members: Vec<Member> = (self.signer.keys.claim_votes(&data, &candidates).into_iter())
-            .filter_map(|index| Some((committee.binary_search(&index).ok()?, index)))
-            .collect();
-        if !members.is_empty() {
-            self.signer.detector.add_own_message(data.slot, DutyMessage::Vote(data));
-        }
-        let data_root = data.tree_hash_root();
+        let mut members = self.find_local_members(&state.get_committee(data.slot)?);
         let subnets = self.chain.get_subnets(&state.get_shuffling(data.target.epoch)?);
-        let find_subnet = |member: &Member| subnets.get_subnet(member.1);
-        for members in members.chunk_by(|left, right| find_subnet(left) == find_subnet(right)) {
-            let subnet = find_subnet(&members[0]);
-            let aggregate =
-                self.sign_aggregate(members, Domain::for_vote(&data), data_root, "vote");
-            if let Some(attestation) = aggregate.to_attestation(data) {
-                self.messages.push(SignedMessage::Vote(subnet, attestation.into()));
-            }
-        }
+        members.iter_mut().for_each(|member| member.subnet = subnets.get_subnet(member.index));
+        self.send_request(SignRequest::Vote(VoteRequest { data, members }));
         Ok(())
     }
 
@@ -61,16 +43,10 @@ impl Voter<'_> {
         head: Head,
     ) -> Result<(), DutyError> {
         let members = self.find_local_members(state.get_sync_committee_indices(slot + 1)?);
-        if members.is_empty() {
-            return Ok(());
+        if !members.is_empty() {
+            let request = SyncVoteRequest { slot, beacon_block_root: head.root, members };
+            self.send_request(SignRequest::SyncVote(request));
         }
-        let beacon_block_root = head.root;
-        self.signer.detector.add_own_message(head.slot, DutyMessage::SyncVote(head.root));
-        let Aggregate { signers, signature } =
-            self.sign_aggregate(&members, Domain::SyncCommittee, beacon_block_root, "sync_vote");
-        let aggregation_bits = signers.to_seats();
-        let vote = SyncVote { slot, beacon_block_root, aggregation_bits, signature };
-        self.messages.push(SignedMessage::SeatVote(Topic::SyncVote, vote.as_ssz_bytes()));
         Ok(())
     }
 
@@ -78,54 +54,24 @@ impl Voter<'_> {
     pub fn find_ptc_seats(&mut self, head: Head) -> Result<Vec<Member>, DutyError> {
         let ptc = self.chain.get_ptc(head.root)?;
         let mut members = self.find_local_members(&ptc);
-        members.retain(|(seat, _)| !self.pools.has_ptc_vote(head, *seat));
+        members.retain(|member| !self.pools.has_ptc_vote(head, member.position as usize));
         Ok(members)
     }
 
     pub fn sign_ptc_vote(&mut self, head: Head, payload_present: bool) -> Result<(), DutyError> {
         let members = self.find_ptc_seats(head)?;
-        if members.is_empty() || !self.signer.keys.claim_ptc_vote(head.slot) {
-            return Ok(());
+        if !members.is_empty() {
+            let (beacon_block_root, slot) = (head.root, head.slot);
+            let data = PayloadAttestationData { beacon_block_root, slot, payload_present };
+            self.send_request(SignRequest::PtcVote(PtcVoteRequest { data, members }));
         }
-        let data = PayloadAttestationData {
-            beacon_block_root: head.root,
-            slot: head.slot,
-            payload_present,
-        };
-        self.signer.detector.add_own_message(head.slot, DutyMessage::PtcVote(data));
-        let aggregate = self.sign_aggregate(
-            &members,
-            Domain::for_ptc_vote(&data),
-            data.tree_hash_root(),
-            "ptc_vote",
-        );
-        let bytes = aggregate.to_payload_attestation(data).as_ssz_bytes();
-        self.messages.push(SignedMessage::SeatVote(Topic::PtcVote, bytes));
         Ok(())
     }
 
     fn find_local_members(&self, seats: &[ValidatorIndex]) -> Vec<Member> {
-        (seats.iter().copied().enumerate())
-            .filter(|(_, index)| self.signer.keys.may_sign(*index))
+        (seats.iter().copied().zip(0..))
+            .filter(|(index, _)| self.signer.may_sign(*index))
+            .map(|(index, position)| Member { position, index, subnet: 0 })
             .collect()
-    }
-
-    fn sign_aggregate(
-        &self,
-        members: &[Member],
-        domain: Domain,
-        object_root: Root,
-        kind: &'static str,
-    ) -> Aggregate {
-        metrics::counter!("cassowary_duty_signatures_total", "kind" => kind)
-            .increment(members.len() as u64);
-        let config = self.chain.get_config();
-        let secret_keys =
-            members.iter().filter_map(|(_, index)| self.signer.keys.get_secret_key(*index));
-        let signing_root = config.get_signing_root(domain, object_root);
-        Aggregate {
-            signers: PositionSet::from_positions(members.iter().map(|(position, _)| *position)),
-            signature: config.signature_scheme.sign_aggregate(secret_keys, signing_root),
-        }
     }
 }

@@ -30,6 +30,7 @@ use crate::duties::{Duties, SigningStatus};
 use crate::import::{Admission, Context, Importer, Source};
 use crate::readiness::limits::get_max_call_gap;
 use crate::readiness::{Readiness, ReadinessMachine, StartOptions, WaitReason};
+use crate::signer::{KeyList, Signer};
 use crate::start::check_descent;
 use crate::sync::Sync;
 use crate::votes::Pools;
@@ -143,6 +144,16 @@ impl Node {
     /// Returns how many of the node's validators are not signing, and why.
     pub fn get_signing_status(&self) -> SigningStatus {
         self.duties.get_signing_status()
+    }
+
+    /// Returns the validators for which the node signs. It is the same `Arc` until they change.
+    pub fn get_key_list(&self) -> &Arc<KeyList> {
+        self.duties.get_key_list()
+    }
+
+    /// Returns the signer of the node's own keys, for `Signer::change_keys`.
+    pub fn get_signer_mut(&mut self) -> Result<&mut Signer, ProtocolError> {
+        Ok(self.duties.get_signer_mut(&self.importer.chain)?)
     }
 
     /// For test networks: the validators neither propose nor vote in `slots`.

@@ -1,6 +1,34 @@
 //! What a node tells its operator about validators that are not signing.
 
-use cassowary_types::{Epoch, Slot, ValidatorIndex};
+use std::sync::Arc;
+
+use cassowary_storage::{KeyState, SlashingProtection};
+use cassowary_types::{Epoch, PublicKey, Slot, ValidatorIndex};
+
+/// The keys of a signer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KeyList {
+    /// In increasing order.
+    pub indices: Arc<[ValidatorIndex]>,
+    /// The keys without a validator index.
+    pub pending_keys: Vec<PublicKey>,
+    /// Those of `indices` that have stopped because another process signs with their keys.
+    pub duplicate_indices: Vec<ValidatorIndex>,
+}
+
+impl KeyList {
+    pub(super) fn new(keys: &SlashingProtection) -> Self {
+        let indices: Arc<[_]> = keys.get_keys().iter().map(|key| key.index).collect();
+        let is_duplicate = |index: &ValidatorIndex| {
+            keys.get_vote_bounds(*index).is_some_and(|it| it.state == KeyState::Duplicate)
+        };
+        Self {
+            duplicate_indices: indices.iter().copied().filter(is_duplicate).collect(),
+            pending_keys: keys.iter_pending_keys().collect(),
+            indices,
+        }
+    }
+}
 
 /// Why a validator is not signing. The variants are in descending order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]

@@ -1,17 +1,31 @@
-//! Decides which local validators may sign. The signing record can be rolled back or lost, so the decision also
-//! rests on the node's answer, and on the validators' messages seen on the network.
+//! The validators' keys with their record, in a node or in a process of their own. `docs/signer.md` has the model.
+//!
+//! The signing record can be rolled back or lost, so whether a key may sign also rests on a node's answer, and on
+//! the validators' messages seen on the network.
 
-use cassowary_storage::{KeyState, SlashingProtection, StorageError, VoteBounds};
+mod duplicates;
+mod messages;
+mod outbox;
+mod signing;
+mod status;
+
+use std::sync::Arc;
+
+use cassowary_storage::{DiskJob, KeyState, SlashingProtection, StorageError, VoteBounds};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Epoch, Slot, Timestamp, get_epoch};
+use cassowary_types::{
+    Epoch, NetworkConfig, PublicKey, Slot, Timestamp, ValidatorIndex, get_epoch,
+};
 
-use super::duplicates::DuplicateDetector;
-use super::{NotSigningReason, SigningStatus};
-use crate::chain::Chain;
-use crate::readiness::get_source_epoch;
+use self::duplicates::DuplicateDetector;
+pub use self::messages::*;
+use self::outbox::Outbox;
+pub use self::status::{KeyList, NotSigningReason, SigningStatus};
 use crate::readiness::limits::MAX_CLOCK_LEAD_SLOTS;
 use crate::votes::{DutyMessage, LocalSigners};
 
+/// The votes of at most this many slots are signed late, after the node was too busy for them.
+pub(crate) const MAX_OVERDUE_SLOT_COUNT: Slot = 16;
 /// Whole epochs for which the node must have its answer before a key without a record signs. Every earlier
 /// vote has then left the vote window, and another node with the key would have voted twice.
 const OBSERVED_EPOCH_COUNT: Epoch = 2;
@@ -47,8 +61,11 @@ fn get_resume_epoch(slot: Slot) -> Epoch {
 
 #[derive(Debug)]
 pub struct Signer {
-    pub keys: SlashingProtection,
-    pub detector: DuplicateDetector,
+    config: NetworkConfig,
+    keys: SlashingProtection,
+    key_list: Arc<KeyList>,
+    detector: DuplicateDetector,
+    outbox: Outbox,
     /// `None` while the node has no answer.
     permit: Option<SigningPermit>,
     /// The `DuplicateKeys` of the keys in `KeyState::Duplicate`.
@@ -59,57 +76,90 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub fn new(keys: SlashingProtection, chain: &Chain, start_time: Timestamp) -> Self {
+    /// `start_time` is when the process started.
+    pub fn new(config: NetworkConfig, keys: SlashingProtection, start_time: Timestamp) -> Self {
         let mut detector = DuplicateDetector::new(start_time);
-        // Both directories show how long the previous process ran, even if the clock is now slow.
-        let slot_after_blocks = chain.iter_blocks(1).next_back().map(|(slot, _)| slot + 1);
-        if let Some(slot) = keys.get_last_signed_slot().max(slot_after_blocks) {
-            detector.ignore_until(slot);
-        }
-        let mut signer = Self {
+        keys.get_last_signed_slot().into_iter().for_each(|slot| detector.ignore_until(slot));
+        Self {
+            config,
+            key_list: Arc::new(KeyList::new(&keys)),
             keys,
             detector,
+            outbox: Outbox::default(),
             permit: None,
             duplicate_reason: None,
             status: SigningStatus::default(),
             status_inputs: None,
-        };
-        signer.update_status(chain, 0);
-        signer
+        }
     }
 
-    /// Returns whether `permit` is new.
-    pub fn grant_permit(
-        &mut self,
-        permit: SigningPermit,
-        chain: &Chain,
-    ) -> Result<bool, StorageError> {
-        if self.permit.replace(permit) == Some(permit) || self.keys.is_empty() {
-            return Ok(false);
+    pub fn get_config(&self) -> &NetworkConfig {
+        &self.config
+    }
+
+    pub fn get_keys(&self) -> &SlashingProtection {
+        &self.keys
+    }
+
+    /// Returns the same `Arc` until the list changes.
+    pub fn get_key_list(&self) -> &Arc<KeyList> {
+        &self.key_list
+    }
+
+    /// Call it after any change of the keys, of their indices or of the duplicates.
+    fn update_key_list(&mut self) {
+        let key_list = KeyList::new(&self.keys);
+        if *self.key_list != key_list {
+            self.key_list = Arc::new(key_list);
         }
         self.status_inputs = None;
+    }
+
+    /// Applies `change`, which can add and remove keys, and makes the record durable on this thread.
+    pub fn change_keys<T>(
+        &mut self,
+        change: impl FnOnce(&mut SlashingProtection) -> T,
+    ) -> Result<T, StorageError> {
+        let result = change(&mut self.keys);
+        self.update_key_list();
+        self.commit_record()?;
+        Ok(result)
+    }
+
+    /// See `SlashingProtection::assign_indices`.
+    pub fn assign_indices(&mut self, find_index: impl Fn(&PublicKey) -> Option<ValidatorIndex>) {
+        if self.keys.assign_indices(find_index) > 0 {
+            self.update_key_list();
+        }
+    }
+
+    /// Allows signing as far as the keys' fence does, and records that fence. Call it once for each answer.
+    pub fn grant_permit(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
+        self.permit = Some(permit);
+        if self.keys.is_empty() {
+            return Ok(());
+        }
         // Under a slow clock, the previous process looks like a duplicate. After a correction the node
         // therefore observes those keys again, as after a restart.
         let states = [KeyState::Duplicate, KeyState::Added, KeyState::Observed];
         let resume_epoch =
             permit.last_lost_slot.map_or(0, |_| get_resume_epoch(permit.answer_slot));
         self.keys.observe_keys(&states, permit.last_lost_slot, resume_epoch);
+        self.update_key_list();
         if !self.keys.is_current() || permit.has_clock_jumped {
-            self.finish_source_jobs(chain)?;
             self.keys.commit_fence(permit.last_lost_slot)?;
         }
-        Ok(true)
+        Ok(())
     }
 
-    pub fn revoke_permit(&mut self, chain: &Chain) {
-        if self.permit.take().is_some() {
-            self.status_inputs = None;
-            self.update_status(chain, 0);
-        }
+    /// Signs nothing until `grant_permit`, and drops the messages that wait for the record.
+    pub fn revoke_permit(&mut self) {
+        (self.permit, self.status_inputs) = (None, None);
+        self.discard_messages();
     }
 
-    pub fn has_permit(&self) -> bool {
-        self.permit.is_some()
+    pub fn get_permit(&self) -> Option<SigningPermit> {
+        self.permit
     }
 
     /// Call it only under a permit.
@@ -125,27 +175,48 @@ impl Signer {
         self.status_inputs.take_if(|_| has_ended);
     }
 
-    /// Like `Chain::sync_sources`. A record without keys has no source.
-    pub fn sync_sources(&self, chain: &Chain, end_epoch: Epoch) -> bool {
-        self.keys.is_empty() || chain.sync_sources(end_epoch)
+    /// Takes the oldest signed message whose record is durable.
+    pub fn take_message(&mut self) -> Option<SignedMessage> {
+        self.outbox.take_covered(&self.keys)
     }
 
-    fn finish_source_jobs(&self, chain: &Chain) -> Result<(), StorageError> {
-        match self.sync_sources(chain, Epoch::MAX) {
-            true => Ok(()),
-            false => chain.get_store().finish_jobs(),
-        }
+    /// Returns whether a block waits for the record.
+    pub fn has_proposal(&self) -> bool {
+        self.outbox.has_proposal()
     }
 
-    /// Makes the signing record durable on this thread, after the blocks that justify its sources.
-    pub fn commit_record(&mut self, chain: &Chain) -> Result<(), StorageError> {
-        self.finish_source_jobs(chain)?;
+    /// Drops the messages that wait for the record.
+    pub fn discard_messages(&mut self) {
+        self.outbox = Outbox::default();
+    }
+
+    /// Returns the job that writes the changed record.
+    pub fn take_job(&mut self) -> Option<DiskJob> {
+        self.keys.take_job()
+    }
+
+    /// Records the end of each job, without waiting for one.
+    pub fn apply_job_results(&mut self) -> Result<(), StorageError> {
+        self.keys.apply_job_results()
+    }
+
+    /// Makes the signing record durable on this thread.
+    pub fn commit_record(&mut self) -> Result<(), StorageError> {
         self.keys.commit_record()
     }
 
-    /// Takes the local validators' `messages` that the node has verified since the last call, and
-    /// its view at the clock's `slot`. Call it before signing.
-    pub fn observe_network(&mut self, messages: LocalSigners, chain: &Chain, slot: Slot) {
+    /// Takes no signature for `slot` or an earlier one for a duplicate's.
+    pub fn ignore_signatures_until(&mut self, slot: Slot) {
+        self.detector.ignore_until(slot);
+    }
+
+    /// Returns whether the sync vote of `slot` waits for the vote deadline, so that a duplicate shows.
+    pub fn is_probe_slot(&mut self, slot: Slot) -> bool {
+        self.detector.is_probe_slot(slot)
+    }
+
+    /// Takes verified `messages` of the keys, whichever process has signed them.
+    pub(crate) fn observe_signatures(&mut self, messages: LocalSigners) {
         for ((message_slot, message), signers) in messages {
             self.detector.check_message((message_slot, message), &signers, |index| {
                 let bounds = self.keys.get_vote_bounds(index).unwrap_or_default();
@@ -156,13 +227,17 @@ impl Signer {
                 self.keys.add_seen_votes(&data, &signers);
             }
         }
+    }
+
+    /// Takes the clock's `slot`. Call it after `observe_signatures`, and before signing.
+    pub fn advance_to_slot(&mut self, slot: Slot) {
+        self.outbox.remove_expired(slot);
         if let Some(permit) = self.permit {
             self.stop_duplicates(permit, slot);
             let last_lost_slot = Some(slot + MAX_CLOCK_LEAD_SLOTS);
             self.keys.observe_keys(&[KeyState::Added], last_lost_slot, get_resume_epoch(slot));
             self.keys.activate_observed_keys(get_epoch(slot));
         }
-        self.update_status(chain, slot);
     }
 
     /// Stops each key that another process signs with. If this process is too new to have observed its keys, and
@@ -172,13 +247,15 @@ impl Signer {
             keys.get_vote_bounds(index).is_some_and(|bounds| bounds.state == KeyState::Active)
         };
         let is_new_process = get_epoch(clock_slot) < get_resume_epoch(permit.answer_slot);
-        for (validator_index, slot) in
-            self.detector.take_duplicates(permit.last_lost_slot, |it| is_active(&self.keys, it))
-        {
+        let duplicates =
+            self.detector.take_duplicates(permit.last_lost_slot, |it| is_active(&self.keys, it));
+        for &(validator_index, slot) in &duplicates {
             let stops_all = is_new_process && is_active(&self.keys, validator_index);
             self.keys.mark_duplicate((!stops_all).then_some(validator_index));
             self.duplicate_reason = Some(NotSigningReason::DuplicateKeys { validator_index, slot });
-            self.status_inputs = None;
+        }
+        if !duplicates.is_empty() {
+            self.update_key_list();
         }
     }
 
@@ -188,7 +265,7 @@ impl Signer {
     }
 
     pub fn may_sign_slot(&self, slot: Slot) -> bool {
-        self.has_permit() && slot >= self.get_first_signing_slot()
+        self.permit.is_some() && slot >= self.get_first_signing_slot()
     }
 
     /// Returns why a key with `bounds` cannot vote in `slot`, other than having voted in its epoch.
@@ -202,7 +279,7 @@ impl Signer {
         let min_source_epoch = bounds.min_source_epoch.max(self.keys.get_fixed_source_epoch(epoch));
         let first_vote_epoch = self.keys.get_first_unfenced_epoch();
         Some(match bounds.state {
-            _ if !self.has_permit() => NotSigningReason::NodeNotCurrent,
+            _ if self.permit.is_none() => NotSigningReason::NodeNotCurrent,
             KeyState::Duplicate => self.duplicate_reason?,
             _ if bounds.fence_source_epoch > source_epoch => {
                 NotSigningReason::Fence { source_epoch: bounds.fence_source_epoch }
@@ -224,12 +301,18 @@ impl Signer {
         })
     }
 
-    fn update_status(&mut self, chain: &Chain, slot: Slot) {
-        let inputs = (slot, self.get_first_signing_slot());
-        if self.status_inputs.replace(inputs) == Some(inputs) {
-            return;
-        }
-        let source_epoch = get_source_epoch(chain, slot);
+    pub fn is_status_outdated(&self, slot: Slot) -> bool {
+        self.status_inputs != Some((slot, self.get_first_signing_slot()))
+    }
+
+    /// Computes the status in the clock's `slot`, in which a vote for the head has the source `source_epoch`.
+    pub fn update_status(
+        &mut self,
+        slot: Slot,
+        source_epoch: Epoch,
+        exited_indices: impl Iterator<Item = ValidatorIndex>,
+    ) {
+        self.status_inputs = Some((slot, self.get_first_signing_slot()));
         let find_reason = |bounds| self.find_reason(bounds, source_epoch, slot);
         let mut status = SigningStatus::new(self.keys.iter_groups().map(|(_, count)| count).sum());
         for (bounds, key_count) in self.keys.iter_groups() {
@@ -240,7 +323,6 @@ impl Signer {
         let has_no_reason = |bounds: &VoteBounds| find_reason(*bounds).is_none();
         let pending_count = self.keys.iter_pending_bounds().filter(has_no_reason).count();
         status.add_not_signing(pending_count, NotSigningReason::PendingDeposit);
-        let exited_indices = chain.get_head_state().iter_exited_indices();
         let exited_bounds = exited_indices.filter_map(|index| self.keys.get_vote_bounds(index));
         status
             .add_not_signing(exited_bounds.filter(has_no_reason).count(), NotSigningReason::Exited);

@@ -4,46 +4,9 @@
 use std::collections::VecDeque;
 
 use cassowary_storage::SlashingProtection;
-use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{Attestation, Encode, Slot, Timestamp};
+use cassowary_types::Slot;
 
-use super::{DutyError, MAX_OVERDUE_SLOT_COUNT, Proposal};
-use crate::chain::Chain;
-use crate::votes::Pools;
-
-#[derive(Debug)]
-pub enum SignedMessage {
-    Proposal(Box<Proposal>),
-    /// A committee vote, with its subnet.
-    Vote(u8, Box<Attestation>),
-    /// A PTC vote or a sync vote, in SSZ.
-    SeatVote(Topic, Vec<u8>),
-}
-
-impl SignedMessage {
-    /// Applies a vote and queues its publication, or returns a proposal.
-    pub fn publish(
-        self,
-        chain: &mut Chain,
-        pools: &mut Pools,
-        now: Timestamp,
-        commands: &mut Vec<NetworkCommand>,
-    ) -> Result<Option<Proposal>, DutyError> {
-        let (topic, bytes) = match self {
-            Self::Proposal(proposal) => return Ok(Some(*proposal)),
-            Self::Vote(subnet, attestation) => {
-                pools.add_local_vote(chain, subnet, &attestation, now)?;
-                (Topic::SubnetVote(subnet), attestation.as_ssz_bytes())
-            }
-            Self::SeatVote(topic, bytes) => {
-                pools.handle_gossip(chain, topic, &bytes, now)?;
-                (topic, bytes)
-            }
-        };
-        commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
-        Ok(None)
-    }
-}
+use super::{MAX_OVERDUE_SLOT_COUNT, SignedMessage};
 
 #[derive(Debug)]
 struct Entry {
@@ -73,8 +36,8 @@ impl Outbox {
     ) {
         self.0.extend(messages.into_iter().map(|message| {
             let write_number = match message {
-                // Sync votes are not slashable, so they need no record.
-                SignedMessage::SeatVote(Topic::SyncVote, _) => 0,
+                // These are not slashable, so they need no record.
+                SignedMessage::BlockInputs(_) | SignedMessage::SyncVote(_) => 0,
                 _ => keys.get_covering_write_number(),
             };
             Entry { slot, write_number, message }

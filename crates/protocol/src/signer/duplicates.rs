@@ -59,7 +59,14 @@ impl DuplicateDetector {
         if slot < self.first_examined_slot {
             return;
         }
-        let is_own = self.own_messages.contains(&(slot, message));
+        let is_own = match message {
+            // A signer without a chain knows only the slot in which it has signed the block.
+            DutyMessage::SyncVote(_) => {
+                let mut own_messages = self.own_messages.iter().rev().take_while(|it| it.0 >= slot);
+                own_messages.any(|(_, own_message)| *own_message == message)
+            }
+            _ => self.own_messages.contains(&(slot, message)),
+        };
         for signer in signers.iter().filter(|signer| !(is_own && has_own_claim(**signer))) {
             let newest_slot = self.foreign_slots.entry(*signer).or_default();
             *newest_slot = slot.max(*newest_slot);

@@ -1,0 +1,133 @@
+//! What a node asks a signer to sign, and the results. A request names a whole message and never a root, so
+//! the signer knows what it signs.
+
+use std::sync::Arc;
+
+use cassowary_types::{
+    Attestation, AttestationData, BeaconBlock, PayloadAttestation, PayloadAttestationData, Root,
+    Signature, SignedBeaconBlock, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot,
+    SyncVote, ValidatorIndex,
+};
+use ssz_derive::{Decode, Encode};
+
+/// A validator with its position in a committee, or with one of its seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Member {
+    pub position: u32,
+    pub index: ValidatorIndex,
+    /// Only a committee vote has subnets.
+    pub subnet: u8,
+}
+
+/// Asks for the signatures inside the block of `slot` on one parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct BlockInputsRequest {
+    pub slot: Slot,
+    pub proposer_index: ValidatorIndex,
+    pub parent_block_root: Root,
+    pub parent_payload_hash: Root,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct VoteRequest {
+    pub data: AttestationData,
+    /// In increasing order of position, like those of the other requests.
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct SyncVoteRequest {
+    pub slot: Slot,
+    pub beacon_block_root: Root,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PtcVoteRequest {
+    pub data: PayloadAttestationData,
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[ssz(enum_behaviour = "union")]
+pub enum SignRequest {
+    BlockInputs(BlockInputsRequest),
+    Block(Arc<BeaconBlock>),
+    Vote(VoteRequest),
+    SyncVote(SyncVoteRequest),
+    PtcVote(PtcVoteRequest),
+    /// Adds the block and the PTC vote of this slot to the record's next write, so that they wait for no fsync.
+    Reservation(Slot),
+}
+
+impl SignRequest {
+    pub fn get_slot(&self) -> Slot {
+        match self {
+            Self::BlockInputs(request) => request.slot,
+            Self::Block(block) => block.slot,
+            Self::Vote(request) => request.data.slot,
+            Self::SyncVote(request) => request.slot,
+            Self::PtcVote(request) => request.data.slot,
+            // A proposer reserves its slot one slot early.
+            Self::Reservation(slot) => slot.saturating_sub(1),
+        }
+    }
+}
+
+/// The signatures on which a block's state root depends. Neither is slashable.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct BlockInputs {
+    pub request: BlockInputsRequest,
+    pub randao_reveal: Signature,
+    /// The bid for an empty payload of the proposer's own.
+    pub own_bid: SignedExecutionPayloadBid,
+}
+
+/// A local validator's block. The caller imports and publishes the block, then the envelope.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Proposal {
+    pub block: Arc<SignedBeaconBlock>,
+    /// The payload of a self-built block.
+    pub envelope: Option<Arc<SignedExecutionPayloadEnvelope>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct SubnetVote {
+    pub subnet: u8,
+    pub attestation: Attestation,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[ssz(enum_behaviour = "union")]
+pub enum SignedMessage {
+    BlockInputs(Arc<BlockInputs>),
+    Proposal(Proposal),
+    Vote(Arc<SubnetVote>),
+    SyncVote(Arc<SyncVote>),
+    PtcVote(Arc<PayloadAttestation>),
+}
+
+/// Why a request got no signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// No honest node sends the request, whatever its chain or clock.
+    Invalid,
+    /// Its slot is in the signer's future, or too old.
+    WrongSlot,
+    /// The signer, or each of the request's keys, waits. `SigningStatus` has the reason.
+    NotSigning,
+    /// It can conflict with an earlier signature.
+    Conflict,
+}
+
+impl Refusal {
+    /// Returns the label of the metrics.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Invalid => "invalid",
+            Self::WrongSlot => "wrong_slot",
+            Self::NotSigning => "not_signing",
+            Self::Conflict => "conflict",
+        }
+    }
+}
