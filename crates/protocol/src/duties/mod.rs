@@ -295,8 +295,7 @@ impl Duties {
             if has_later_block { std::mem::take(&mut self.missed_slots) } else { 0..0 };
         let first_slot = missed_slots.start.max(slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT));
         let missed_slots = first_slot..missed_slots.end;
-        let mut voter =
-            Voter { chain, pools, signer: &mut self.signer, now };
+        let mut voter = Voter { chain, pools, signer: &mut self.signer, now };
         for overdue_slot in missed_slots.chain(std::mem::take(&mut self.progress.overdue_slots)) {
             if self.paused_slots.iter().any(|slots| slots.contains(&overdue_slot)) {
                 continue;
@@ -340,8 +339,7 @@ fn sign_slot_votes(
     let SlotProgress { slot, has_voted, has_sync_voted, has_ptc_voted, .. } = *progress;
     let is_vote_due = voter.now >= config.get_slot_time(slot, VOTE_DEADLINE_TWELFTHS);
     let has_block = voter.chain.iter_blocks(slot).next().is_some();
-    let needs_sync_vote =
-        !has_sync_voted && (is_vote_due || !voter.signer.is_probe_slot(slot));
+    let needs_sync_vote = !has_sync_voted && (is_vote_due || !voter.signer.is_probe_slot(slot));
     let needs_head_vote = (!has_voted || needs_sync_vote) && (has_block || is_vote_due);
     if !needs_head_vote && (has_ptc_voted || !has_block) {
         return Ok(());

@@ -58,7 +58,8 @@ pub fn find_proposal(
     let is_due = signer.may_sign(proposer_index)
         && !(chain.iter_blocks(slot).filter_map(|(_, root)| chain.get_block(root)))
             .any(|it| (it.header.slot, it.header.proposer_index) == (slot, proposer_index.into()));
-    let request = BlockInputsRequest { slot, proposer_index, parent_block_root, parent_payload_hash };
+    let request =
+        BlockInputsRequest { slot, proposer_index, parent_block_root, parent_payload_hash };
     Ok(is_due.then_some(request))
 }
 

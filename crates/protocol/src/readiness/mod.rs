@@ -296,7 +296,7 @@ impl ReadinessMachine {
         Ok(Answered {
             permit: SigningPermit {
                 last_lost_slot,
-                has_clock_jumped,
+                needs_fence: has_clock_jumped,
                 first_missed_slot: last_current.map(|last| last.slot),
                 answer_slot: self.get_clock_slot(chain),
             },
@@ -358,7 +358,7 @@ impl ReadinessMachine {
         // The old clocks in the marker are what makes a later start repeat the fence of a jump.
         let are_keys_fenced =
             keys.is_empty() || Some(keys.get_first_unfenced_slot()) > permit.last_lost_slot;
-        if !permit.has_clock_jumped || are_keys_fenced {
+        if !permit.needs_fence || are_keys_fenced {
             self.update_marker(chain, permit, is_new_slot)?;
         }
         Ok(Some((permit, evidence)))

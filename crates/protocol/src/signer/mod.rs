@@ -35,8 +35,8 @@ const OBSERVED_EPOCH_COUNT: Epoch = 2;
 pub struct SigningPermit {
     /// The last slot that another process can have signed, or `None` after a start before genesis.
     pub last_lost_slot: Option<Slot>,
-    /// Whether the marker can have been rolled back with the machine's memory.
-    pub has_clock_jumped: bool,
+    /// Whether the record can have been rolled back although its marker matches.
+    pub needs_fence: bool,
     /// The first slot whose votes the downtime can have prevented, if the marker shows it.
     pub first_missed_slot: Option<Slot>,
     /// The clock's slot at the answer.
@@ -146,7 +146,7 @@ impl Signer {
             permit.last_lost_slot.map_or(0, |_| get_resume_epoch(permit.answer_slot));
         self.keys.observe_keys(&states, permit.last_lost_slot, resume_epoch);
         self.update_key_list();
-        if !self.keys.is_current() || permit.has_clock_jumped {
+        if !self.keys.is_current() || permit.needs_fence {
             self.keys.commit_fence(permit.last_lost_slot)?;
         }
         Ok(())

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use cassowary_storage::get_max_source_epoch;
-use cassowary_types::constants::{MaxCommitteeSize, PTC_SIZE, SELF_BUILD_INDEX, SYNC_COMMITTEE_SIZE};
+use cassowary_types::constants::{
+    MaxCommitteeSize, PTC_SIZE, SELF_BUILD_INDEX, SYNC_COMMITTEE_SIZE,
+};
 use cassowary_types::{
     BeaconBlock, Domain, ExecutionPayload, ExecutionPayloadBid, ExecutionPayloadEnvelope,
     PositionSet, Root, Signature, SignedBeaconBlock, SignedExecutionPayloadBid,
@@ -116,10 +118,14 @@ impl Signer {
         }
         let (domain, root) = (Domain::for_vote(&data), data.tree_hash_root());
         let sign_subnet = |members: &[Member]| {
-            let attestation = self.sign_members(members, domain, root, "vote").to_attestation(data)?;
+            let attestation =
+                self.sign_members(members, domain, root, "vote").to_attestation(data)?;
             Some(SignedMessage::Vote(SubnetVote { subnet: members[0].subnet, attestation }.into()))
         };
-        Ok(members.chunk_by(|left, right| left.subnet == right.subnet).filter_map(sign_subnet).collect())
+        Ok(members
+            .chunk_by(|left, right| left.subnet == right.subnet)
+            .filter_map(sign_subnet)
+            .collect())
     }
 
     fn sign_sync_vote(&mut self, request: SyncVoteRequest) -> SignResult {
