@@ -7,7 +7,10 @@ use cassowary_types::{Epoch, Slot, Timestamp, ValidatorIndex};
 
 use crate::chain::Chain;
 use crate::readiness::get_source_epoch;
-use crate::signer::{KeyList, SignRequest, SignedMessage, Signer, SigningPermit, SigningStatus};
+use crate::signer::{
+    BlockInputs, BlockInputsRequest, KeyList, SignRequest, SignedMessage, Signer, SigningPermit,
+    SigningStatus,
+};
 use crate::votes::LocalSigners;
 
 #[derive(Debug)]
@@ -123,6 +126,19 @@ impl SignerLink {
     pub fn send_request(&mut self, request: SignRequest, clock_slot: Slot) {
         // A restart repeats requests, and the status names every other cause of a refusal.
         _ = self.local.sign_request(request, clock_slot);
+    }
+
+    /// Returns the result of `request` if `take_message` has not yet taken it.
+    pub fn find_block_inputs(&self, request: BlockInputsRequest) -> Option<Arc<BlockInputs>> {
+        self.local.iter_messages().find_map(|message| match message {
+            SignedMessage::BlockInputs(inputs) if inputs.request == request => Some(inputs.clone()),
+            _ => None,
+        })
+    }
+
+    /// Returns whether a block waits for the local record.
+    pub fn has_proposal(&self) -> bool {
+        self.local.iter_messages().any(|message| matches!(message, SignedMessage::Proposal(_)))
     }
 
     pub fn take_message(&mut self) -> Option<SignedMessage> {

@@ -200,19 +200,16 @@ impl Duties {
             self.register_validators(pools);
         }
         // The votes of a proposer's node are for its block.
-        if !self.signer.local.has_proposal() && self.begin_slot(now) {
-            self.request_block_inputs(chain, pools)?;
-            if let Some(proposal) = self.handle_signed_messages(chain, pools, now, commands)? {
-                return Ok(Some(proposal));
-            }
-            if !self.signer.local.has_proposal() {
+        if !self.signer.has_proposal() && self.begin_slot(now) {
+            self.request_block(chain, pools)?;
+            if !self.signer.has_proposal() {
                 self.request_votes(chain, pools, now)?;
             }
         }
         if chain.get_sync_mode() == SyncMode::Inline {
             self.get_signer_mut(chain)?.commit_record()?;
         }
-        if let Some(proposal) = self.handle_signed_messages(chain, pools, now, commands)? {
+        if let Some(proposal) = self.publish_votes(chain, pools, now, commands)? {
             return Ok(Some(proposal));
         }
         for (topic, bytes) in pools.take_due_messages(chain, now)? {
@@ -227,7 +224,7 @@ impl Duties {
     }
 
     /// Applies the signed votes and queues their publication, up to the first proposal.
-    fn handle_signed_messages(
+    fn publish_votes(
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
@@ -236,16 +233,7 @@ impl Duties {
     ) -> Result<Option<Proposal>, StorageError> {
         while let Some(message) = self.signer.take_message() {
             let (topic, bytes) = match &message {
-                SignedMessage::BlockInputs(inputs) => {
-                    if self.progress.awaited_inputs.take_if(|it| *it == inputs.request).is_some()
-                        && let Some(block) =
-                            skip_failed_duty(proposal::build_block(chain, pools, inputs).map(Some))?
-                    {
-                        let clock_slot = self.config.get_slot_at(now);
-                        self.signer.send_request(SignRequest::Block(block), clock_slot);
-                    }
-                    continue;
-                }
+                SignedMessage::BlockInputs(_) => continue,
                 SignedMessage::Proposal(proposal) => return Ok(Some(proposal.clone())),
                 SignedMessage::Vote(vote) => {
                     (Topic::SubnetVote(vote.subnet), vote.attestation.as_ssz_bytes())
@@ -264,11 +252,7 @@ impl Duties {
         Ok(None)
     }
 
-    fn request_block_inputs(
-        &mut self,
-        chain: &mut Chain,
-        pools: &mut Pools,
-    ) -> Result<(), StorageError> {
+    fn request_block(&mut self, chain: &mut Chain, pools: &mut Pools) -> Result<(), StorageError> {
         let slot = self.progress.slot;
         if !std::mem::replace(&mut self.progress.has_proposed, true) {
             proposal::score_previous_builder(chain, pools, slot)?;
@@ -276,6 +260,16 @@ impl Duties {
             self.progress.awaited_inputs = request;
             if let Some(request) = request {
                 self.signer.send_request(SignRequest::BlockInputs(request), slot);
+            }
+        }
+        if let Some(inputs) =
+            self.progress.awaited_inputs.and_then(|it| self.signer.find_block_inputs(it))
+        {
+            self.progress.awaited_inputs = None;
+            if let Some(block) =
+                skip_failed_duty(proposal::build_block(chain, pools, &inputs).map(Some))?
+            {
+                self.signer.send_request(SignRequest::Block(block), slot);
             }
         }
         Ok(())

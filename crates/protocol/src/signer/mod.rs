@@ -180,9 +180,9 @@ impl Signer {
         self.outbox.take_covered(&self.keys)
     }
 
-    /// Returns whether a block waits for the record.
-    pub fn has_proposal(&self) -> bool {
-        self.outbox.has_proposal()
+    /// Yields the messages that `take_message` will return. Those that are slashable must not leave the process.
+    pub(crate) fn iter_messages(&self) -> impl Iterator<Item = &SignedMessage> {
+        self.outbox.iter_messages()
     }
 
     /// Drops the messages that wait for the record.

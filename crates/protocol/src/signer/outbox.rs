@@ -44,8 +44,8 @@ impl Outbox {
         }));
     }
 
-    pub fn has_proposal(&self) -> bool {
-        self.0.iter().any(|entry| matches!(entry.message, SignedMessage::Proposal(_)))
+    pub fn iter_messages(&self) -> impl Iterator<Item = &SignedMessage> {
+        self.0.iter().map(|entry| &entry.message)
     }
 
     /// Takes the oldest message whose record is durable.
