@@ -1,23 +1,20 @@
 //! The keys directories of releases up to 0.5.3. They have one record for the node and its keys, which names keys
-//! by validator index, and the file `last_current` in place of a marker.
+//! by validator index. They have no marker, so the first start counts as a reboot.
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Checkpoint, Epoch, NetworkConfig, Root, Slot, ValidatorIndex};
+use cassowary_types::{Checkpoint, Epoch, Root, Slot, ValidatorIndex};
 
 use super::KeyEntry;
 use super::copies::{StoredCopy, Table};
-use super::frame::read_frame;
 use super::key_table::create_placeholder;
-use super::machine::Machine;
-use super::marker::LastCurrent;
 use super::record_store::{RecordStore, decode_record};
 use super::slashing_protection::SigningRecord;
 use super::vote_bounds::{KeyGroup, KeyState, VoteBounds};
-use crate::{Disk, StorageError};
+use crate::StorageError;
 
+/// Has the time of the last report. It is no marker, because a snapshot restores it together with the record.
 pub const LAST_CURRENT_FILE: &str = "last_current";
 /// Exceeds the number of validators in any release that wrote version 2.
 const MAX_INDEX: ValidatorIndex = 1 << 22;
@@ -112,35 +109,4 @@ pub fn migrate_record(
         store.record.vote_bounds.set_bounds(entry, bounds);
     }
     Ok(floor)
-}
-
-/// Returns the contents of `last_current` if a process has written it in this boot. Its first frame has the slot,
-/// the head and limits that no longer matter. The second has the slot, the boot and the slot's start since the boot.
-pub fn read_last_current(
-    disk: &dyn Disk,
-    config: &NetworkConfig,
-    machine: &Machine,
-) -> Result<Option<LastCurrent>, StorageError> {
-    let file = disk.open_file(LAST_CURRENT_FILE)?;
-    let read_intact_frame = |offset| match read_frame(&*file, offset) {
-        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
-        result => result,
-    };
-    let Some(first) = read_intact_frame(0)? else { return Ok(None) };
-    let Some(second) = read_intact_frame(first.end_offset)? else { return Ok(None) };
-    let (Ok((slot, head_slot, head_root, _)), Ok((second_slot, boot_id, boot_time_ns))) = (
-        first.decode_value::<(Slot, Slot, Root, Vec<u8>)>(LAST_CURRENT_FILE, 2),
-        second.decode_value::<(Slot, Root, u64)>(LAST_CURRENT_FILE, 1),
-    ) else {
-        return Ok(None);
-    };
-    let system_time_ns = config.get_slot_start(slot).as_nanos() as u64;
-    let is_of_this_boot = slot == second_slot && boot_id == machine.boot_clock.read_time().boot_id;
-    Ok(is_of_this_boot.then_some(LastCurrent {
-        slot,
-        system_time_ns,
-        boot_time_ns,
-        head_slot,
-        head_root,
-    }))
 }

@@ -31,7 +31,7 @@ pub use self::machine::{
 };
 pub use self::marker::LastCurrent;
 pub use self::node_record::{NodeRecord, ReportFence};
-use self::record_store::{RecordStore, RecordTrust};
+use self::record_store::RecordStore;
 pub use self::slashing_protection::{SlashingProtection, get_max_source_epoch};
 pub use self::vote_bounds::{KeyState, VoteBounds};
 use crate::{Disk, OsDisk, StorageError};
@@ -245,22 +245,15 @@ impl KeyStore {
         let (mut store, old_copy) =
             RecordStore::open(disk, "signing_record", genesis_root, machine)?;
         let mut node = NodeRecord::open(disk, genesis_root, machine)?;
-        let mut last_current = None;
         // The floor is durable in the node's record before a write replaces the record that has it.
         if let Some(copy) = &old_copy {
             let floor = migration::migrate_record(&mut store, copy, &keys)?;
             if floor.root != Root::ZERO {
                 node.raise_finality_floor(floor)?;
             }
-            last_current = migration::read_last_current(disk, config, machine)?
-                .filter(|_| store.trust == RecordTrust::Unverified);
         }
         let mut validators = SlashingProtection::new(store, config.signature_scheme, keys)?;
-        if last_current.is_some() {
-            node.store.last_current = last_current;
-            node.commit_fence(ReportFence::default())?;
-            validators.commit_fence(None)?;
-        } else if validators.store.has_record() {
+        if validators.store.has_record() {
             // A reboot removes the marker that has made the keys suspect, and a removed key can return.
             validators.commit_record()?;
         }

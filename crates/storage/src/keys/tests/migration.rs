@@ -6,7 +6,7 @@ use super::rollback::{create_machine, get_trust, open_on};
 use super::*;
 
 /// Returns a directory of release 0.5.3 for the validators 0 to 4, of which 1 and 4 have voted from 4 to 6.
-fn create_old_directory(has_stamp: bool, boot_id: Root) -> MemoryDisk {
+fn create_old_directory(has_stamp: bool) -> MemoryDisk {
     let disk = MemoryDisk::default();
     let groups =
         vec![((true, 6u64, 3u64), 3u32, vec![0b01101u8]), ((true, 7, 4), 2, vec![0b10010])];
@@ -20,43 +20,39 @@ fn create_old_directory(has_stamp: bool, boot_id: Root) -> MemoryDisk {
     let file = disk.open_file("last_current").unwrap();
     let last_current = (199u64, 198u64, Root::repeat_byte(4), vec![(0u64, 0u64); 4]);
     let end_offset = frame::write_frame(&*file, 0, 2, &last_current).unwrap();
-    frame::write_frame(&*file, end_offset, 1, &(199u64, boot_id, 0u64)).unwrap();
+    frame::write_frame(&*file, end_offset, 1, &(199u64, Root::ZERO, 0u64)).unwrap();
     disk.copy_written()
 }
 
+/// Release 0.5.3 writes no marker, so its directory equals a snapshot that was restored in the same boot.
 #[test]
-fn last_current_of_this_boot_counts_as_a_marker_for_an_original_with_a_stamp() {
-    let (this_boot, other_boot) = (Root::ZERO, Root::repeat_byte(1));
-    for (disk, expected) in [
-        (create_old_directory(true, this_boot), (true, false)),
-        (create_old_directory(true, other_boot), (false, false)),
-        (create_old_directory(true, this_boot).copy_files(), (false, true)),
-        (create_old_directory(false, this_boot), (false, true)),
+fn upgraded_directory_needs_a_fence_although_last_current_is_of_this_boot() {
+    for (disk, is_suspect) in [
+        (create_old_directory(true), false),
+        (create_old_directory(true).copy_files(), true),
+        (create_old_directory(false), true),
     ] {
         let machine = create_machine();
         for _ in 0..2 {
             let store = open_on(&disk, &machine);
-            assert_eq!((get_trust(&store), store.node.is_current()), (expected, expected.0));
-            assert_eq!(
-                store.node.get_last_current().map(|it| it.head_slot),
-                expected.0.then_some(198)
-            );
+            assert_eq!((get_trust(&store), store.node.is_current()), ((false, is_suspect), false));
+            assert_eq!(store.node.get_last_current(), None);
         }
     }
 }
 
 #[test]
 fn a_snapshot_from_before_the_upgrade_is_suspect() {
-    let (disk, machine) = (create_old_directory(true, Root::ZERO), create_machine());
+    let (disk, machine) = (create_old_directory(true), create_machine());
     let snapshot = disk.copy_written();
-    open_on(&disk, &machine);
+    open_on(&disk, &machine).validators.commit_fence(Some(202)).unwrap();
     assert_eq!(get_trust(&open_on(&snapshot, &machine)), (false, true));
 }
 
 #[test]
 fn migration_keeps_the_floor_and_the_bounds_of_every_key_whichever_write_fails() {
     for (failing_write, loses_power) in (0..24).flat_map(|it| [(it, false), (it, true)]) {
-        let (disk, machine) = (create_old_directory(true, Root::ZERO), create_machine());
+        let (disk, machine) = (create_old_directory(true), create_machine());
         disk.fail_after(failing_write);
         let result = KeyStore::open_on_machine(&disk, &create_config(), create_keys(4), &machine);
         assert!(result.is_ok() || failing_write < 23);
@@ -73,19 +69,5 @@ fn migration_keeps_the_floor_and_the_bounds_of_every_key_whichever_write_fails()
                 store.claim_votes(&create_vote(source_epoch, target_epoch), &[0, 1, 2, 3, 4]);
             assert_eq!(granted.len(), expected, "{failing_write}");
         }
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    /// F450: `last_current` is on the disk, so a snapshot restores it together with the record.
-    #[test]
-    fn snapshot_that_is_restored_just_before_the_upgrade_gets_no_fence() {
-        // Release 0.5.3 writes no marker, so nothing that it did after the snapshot is on the machine.
-        let snapshot = create_old_directory(true, Root::ZERO).copy_written();
-        let KeyStore { node, mut validators, .. } = open_on(&snapshot, &create_machine());
-        assert!(node.is_current() && validators.is_current());
-        assert_eq!(validators.claim_votes(&create_vote(3, 6), &[0]).len(), 1);
     }
 }
