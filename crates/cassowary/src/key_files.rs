@@ -17,6 +17,8 @@ use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::progress::Progress;
+
 pub const PUBLIC_KEYS_FILE: &str = "public_keys.json";
 pub const SECRET_KEYS_FILE: &str = "secret_keys.json";
 const PUBLIC_FILE_MODE: u32 = 0o644;
@@ -62,9 +64,12 @@ impl SecretKeys {
 
     pub fn derive_public_keys(&self) -> PublicKeys {
         let scheme = self.signature_scheme;
-        let derive_key = |secret_key: &SecretKey| KeyWithProof {
-            public_key: scheme.derive_public_key(secret_key),
-            proof: scheme.prove_possession(secret_key),
+        let progress = Progress::new("proofs made", self.validators.len() + self.builders.len());
+        let derive_key = |secret_key: &SecretKey| {
+            progress.count_item(KeyWithProof {
+                public_key: scheme.derive_public_key(secret_key),
+                proof: scheme.prove_possession(secret_key),
+            })
         };
         let derive_keys = |keys: &[SecretKey]| keys.par_iter().map(derive_key).collect();
         PublicKeys::new(scheme, derive_keys(&self.validators), derive_keys(&self.builders))
@@ -88,12 +93,15 @@ pub fn verify_key_files(
     files: Vec<(String, PublicKeys)>,
 ) -> anyhow::Result<PublicKeys> {
     let mut locations = HashMap::new();
+    let key_counts = files.iter().map(|(_, file)| file.validators.len() + file.builders.len());
+    let progress = Progress::new("proofs verified", key_counts.sum());
     for (name, file) in &files {
         let actual = file.signature_scheme;
         ensure!(actual == scheme, "signature_scheme of {name} is {actual}, expected {scheme}");
         for (list, keys) in [("validators", &file.validators), ("builders", &file.builders)] {
-            let invalid_index = (keys.par_iter())
-                .position_first(|key| !scheme.verify_possession(&key.public_key, &key.proof));
+            let invalid_index = (keys.par_iter()).position_first(|key| {
+                !progress.count_item(scheme.verify_possession(&key.public_key, &key.proof))
+            });
             for (index, KeyWithProof { public_key, .. }) in keys.iter().enumerate() {
                 let reason = match locations.insert(public_key, (list, index, name)) {
                     Some((list, index, name)) => format!("duplicate of {list}[{index}] of {name}"),

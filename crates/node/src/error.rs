@@ -23,6 +23,13 @@ pub enum NodeError {
         "the keys directory {0} is inside the data directory; it must survive that directory's loss"
     )]
     KeysInDataDirectory(PathBuf),
+    #[error(
+        "key file {key_file} is missing, but this node last ran with validators from {last_directory}; correct \
+         --keys-dir or mount its volume, or remove {note} to run without validators"
+    )]
+    KeysDirectoryChanged { key_file: PathBuf, last_directory: PathBuf, note: PathBuf },
+    #[error("--keys-password-file is given, but key file {0} is missing")]
+    PasswordWithoutKeys(PathBuf),
     #[error(transparent)]
     Config(#[from] cassowary_types::ConfigError),
     #[error(

@@ -9,6 +9,7 @@ mod head_loop;
 pub mod history;
 mod join;
 mod key_cache;
+mod keys_directory;
 mod memory;
 mod options;
 mod priority;

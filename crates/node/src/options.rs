@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cassowary_api::AllowedOrigin;
+use cassowary_keystore::Password;
 #[cfg(feature = "testing")]
 use cassowary_network::Channel;
 use cassowary_network::PeerAddress;
@@ -19,6 +20,8 @@ pub struct NodeOptions {
     pub config: NetworkConfig,
     pub data_directory: PathBuf,
     pub keys_directory: PathBuf,
+    /// Of the key file in `keys_directory`, if that is encrypted.
+    pub keys_password: Option<Password>,
     pub checkpoint: Option<Checkpoint>,
     /// The anchor file of `checkpoint`, which then is not downloaded.
     pub checkpoint_source: Option<crate::CheckpointSource>,

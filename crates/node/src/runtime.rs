@@ -16,7 +16,7 @@ use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryReader, HistoryStore,
-    KeyStore, KeysError, PayloadRetention, SnapshotStore,
+    KeyStore, PayloadRetention, SnapshotStore,
 };
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
 use cassowary_types::{NetworkConfig, SignatureScheme, get_epoch};
@@ -27,6 +27,7 @@ use crate::head_loop::{HeadChannels, HeadLoop};
 use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
 use crate::join::Join;
 use crate::key_cache::start_caching_keys;
+use crate::keys_directory::open_keys_directory;
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
 use crate::rules::{adopt_schedule, read_trusted_epoch, record_trust};
@@ -222,8 +223,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     prioritize_head_threads();
     let metrics = PrometheusBuilder::new().install_recorder()?;
     let mut stores = open_stores(&options, &environment)?;
-    let keys_disk = environment.open_disk(&options.keys_directory).map_err(KeysError::from)?;
-    let keys = KeyStore::open_locked_directory(keys_disk, &options.keys_directory, &config)?;
+    let keys = open_keys_directory(&options, &environment)?;
     adopt_schedule(&options, &stores.chain, keys.get_finality_floor())?;
     let history_reader = stores.history.get_reader();
     stores.chain =

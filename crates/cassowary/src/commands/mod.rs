@@ -22,7 +22,7 @@ pub enum Command {
     /// Schedules a change of the chain's version or parameters.
     #[command(subcommand)]
     Upgrade(upgrade::Command),
-    /// Creates one party's keys before genesis, and installs them afterwards.
+    /// Creates, installs, imports, exports and encrypts validator keys.
     #[command(subcommand)]
     Keys(keys::Command),
     /// Bids on slots and reveals payloads, through the API of one or more nodes.

@@ -13,6 +13,7 @@ use cassowary_node::{CheckpointSource, Environment, NodeOptions, run_node};
 use cassowary_storage::PayloadRetention;
 use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
 
+use crate::password_file::KeysPassword;
 use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
 use crate::slot_count::SlotCount;
 
@@ -42,6 +43,8 @@ pub struct Arguments {
     /// Validator keys, the signing record and the node's identity. Keep it outside --data-dir.
     #[arg(long, value_name = "DIR")]
     keys_dir: PathBuf,
+    #[command(flatten)]
+    keys_password: KeysPassword,
     /// A trusted finalized checkpoint to join from [default: genesis].
     #[arg(long, value_name = "ROOT:EPOCH")]
     checkpoint: Option<Checkpoint>,
@@ -117,6 +120,7 @@ impl Arguments {
             genesis_file: self.network.parent().unwrap_or(Path::new(".")).join(GENESIS_FILE),
             data_directory: self.data_dir,
             keys_directory: self.keys_dir,
+            keys_password: self.keys_password.read_password()?,
             checkpoint: self.checkpoint,
             checkpoint_source: (self.checkpoint_file.map(CheckpointSource::File))
                 .or(self.checkpoint_url.map(CheckpointSource::Api)),

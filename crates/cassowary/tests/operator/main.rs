@@ -5,5 +5,6 @@
 mod checkpoints;
 mod fixture;
 mod history;
+mod keys_directory;
 mod options;
 mod upgrades;

@@ -1,72 +1,53 @@
-//! The files that hold secrets: `validator_keys.json` and `node_key`.
+//! The files of a keys directory beside its key file and its records: `node_key`, and keys in the wrong form.
 
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use cassowary_types::{NetworkConfig, Root, SecretKey, ValidatorIndex};
-use serde::{Deserialize, Serialize};
+use super::KeysError;
+use super::key_file::VALIDATOR_KEYS_FILE;
+use crate::Disk;
 
-use super::json_file::{
-    KEY_FILE_FORMAT_VERSION, SECRET_FILE_MODE, check_permissions, read_key_file, write_key_file,
-};
-use super::{KeyEntry, KeysError};
-use crate::{Disk, StorageError};
-
-pub const VALIDATOR_KEYS_FILE: &str = "validator_keys.json";
 pub const NODE_KEY_FILE: &str = "node_key";
+/// `genesis` puts a key file two directories below its output directory.
+const MAX_SEARCH_DEPTH: usize = 2;
+/// The entries of one directory that the search examines.
+const MAX_SEARCHED_ENTRY_COUNT: usize = 256;
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ValidatorKeysFile {
-    format_version: u32,
-    genesis_block_root: Root,
-    validators: Vec<FileEntry>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct FileEntry {
-    /// Absent for a key whose deposit had no index when the file was written.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    index: Option<ValidatorIndex>,
-    secret_key: SecretKey,
-}
-
-pub fn read_validator_keys(
-    directory: &Path,
-    config: &NetworkConfig,
-) -> Result<Vec<KeyEntry>, KeysError> {
-    let path = directory.join(VALIDATOR_KEYS_FILE);
-    // A dangling link must fail below, since its volume may not be mounted yet.
-    if !path.try_exists()? && !path.is_symlink() {
-        return Ok(Vec::new());
+/// Returns what the operator should do about a file `name` that is `depth` directories below a keys directory.
+fn find_remedy(name: &str, depth: usize) -> Option<&'static str> {
+    let name = name.to_lowercase().replace('-', "_");
+    match name.as_str() {
+        VALIDATOR_KEYS_FILE if depth > 0 => Some("pass that file's directory as --keys-dir"),
+        "secret_keys.json" => Some("run `cassowary keys install`, and use its keys directory"),
+        // A killed import has not reported its keys as stored.
+        "validator_keys.json.new" => None,
+        _ if !name.contains(".json") => None,
+        _ if name.starts_with("validator_key") && depth == 0 => {
+            Some("rename that file, or move it out of the directory")
+        }
+        _ if name.contains("keystore") => Some("run `cassowary keys import`"),
+        _ => None,
     }
-    check_permissions(&path)?;
-    let file: ValidatorKeysFile = read_key_file(&path)?;
-    let (found, expected) = (file.genesis_block_root, config.genesis_block_root);
-    if found != expected {
-        Err(StorageError::WrongNetwork { name: VALIDATOR_KEYS_FILE, found, expected })?;
-    }
-    Ok(file.validators.into_iter().map(|entry| (entry.index, entry.secret_key)).collect())
 }
 
-/// Fails if `directory` has a `validator_keys.json` that a node of the network `config` would refuse.
-pub fn check_key_file_network(directory: &Path, config: &NetworkConfig) -> Result<(), KeysError> {
-    read_validator_keys(directory, config).map(drop)
-}
-
-pub fn write_validator_keys(
-    directory: &Path,
-    config: &NetworkConfig,
-    validators: Vec<KeyEntry>,
-) -> Result<(), KeysError> {
-    let contents = ValidatorKeysFile {
-        format_version: KEY_FILE_FORMAT_VERSION,
-        genesis_block_root: config.genesis_block_root,
-        validators: Vec::from_iter(
-            validators.into_iter().map(|(index, secret_key)| FileEntry { index, secret_key }),
-        ),
+fn find_unusable_keys(directory: &Path, depth: usize) -> Option<(PathBuf, &'static str)> {
+    let entries = fs::read_dir(directory).ok()?.flatten().take(MAX_SEARCHED_ENTRY_COUNT);
+    let find_in_entry = |path: PathBuf| match path.is_dir() {
+        true => (depth < MAX_SEARCH_DEPTH).then(|| find_unusable_keys(&path, depth + 1))?,
+        false => find_remedy(&path.file_name()?.to_string_lossy(), depth).map(|it| (path, it)),
     };
-    write_key_file(&directory.join(VALIDATOR_KEYS_FILE), &contents, SECRET_FILE_MODE)
+    entries.filter_map(|entry| find_in_entry(entry.path())).min()
+}
+
+/// Fails if `directory` has no key file, but validator keys that a node would ignore.
+pub fn check_for_unusable_keys(directory: &Path) -> Result<(), KeysError> {
+    let has_key_file = directory.join(VALIDATOR_KEYS_FILE).symlink_metadata().is_ok();
+    match (!has_key_file).then(|| find_unusable_keys(directory, 0)).flatten() {
+        Some((path, remedy)) => {
+            Err(KeysError::UnusableKeys { directory: directory.into(), path, remedy })
+        }
+        None => Ok(()),
+    }
 }
 
 pub fn read_or_create_node_key(disk: &dyn Disk) -> Result<[u8; 32], KeysError> {

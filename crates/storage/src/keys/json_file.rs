@@ -29,7 +29,7 @@ pub fn check_permissions(path: &Path) -> Result<(), KeysError> {
 }
 
 /// The error omits the message of `serde_json`, which can quote a secret key.
-fn parse_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+pub(super) fn parse_json<T: DeserializeOwned>(text: &str) -> Result<T, String> {
     serde_json::from_str(text).map_err(|error| {
         let cause = match error.is_data() {
             true => "a field is missing or unknown, or has an invalid value",

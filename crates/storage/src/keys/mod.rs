@@ -5,6 +5,7 @@ mod copies;
 mod files;
 mod frame;
 pub mod json_file;
+mod key_file;
 mod key_table;
 mod machine;
 mod marker;
@@ -24,7 +25,7 @@ use cassowary_types::{
     Checkpoint, NetworkConfig, PublicKey, Root, SecretKey, Slot, ValidatorIndex,
 };
 
-pub use self::files::check_key_file_network;
+pub use self::key_file::{KeyFile, VALIDATOR_KEYS_FILE};
 pub use self::machine::{
     BootClock, BootTime, CONSENT_FILE, Machine, ManualBootClock, create_marker_directory,
     write_consent,
@@ -43,7 +44,7 @@ pub struct ValidatorKey {
 }
 
 /// A secret key, with its validator index if that is known.
-type KeyEntry = (Option<ValidatorIndex>, SecretKey);
+pub type KeyEntry = (Option<ValidatorIndex>, SecretKey);
 
 impl From<ValidatorKey> for KeyEntry {
     fn from(key: ValidatorKey) -> Self {
@@ -65,6 +66,19 @@ pub enum KeysError {
     Write { path: PathBuf, cause: std::io::Error },
     #[error("key file {path} has mode {mode:03o}, expected access for its owner only (chmod 600)")]
     Permissions { path: PathBuf, mode: u32 },
+    #[error("key file {0} is encrypted; pass its password with --keys-password-file")]
+    PasswordRequired(PathBuf),
+    #[error("key file {0} is not encrypted, but a password is given; run `cassowary keys encrypt`")]
+    NotEncrypted(PathBuf),
+    #[error(
+        "the keys directory {directory} has no {VALIDATOR_KEYS_FILE}, but has {path}; {remedy}"
+    )]
+    UnusableKeys { directory: PathBuf, path: PathBuf, remedy: &'static str },
+    #[error(
+        "key file {0} is missing, but the signing record beside it lists validators; restore the file, or \
+         move signing_record.* out of the directory to run without validators"
+    )]
+    MissingKeyFile(PathBuf),
     #[error("the keys directory already holds validator keys or a signing record")]
     AlreadyExists,
     #[error("validator {0} has more than one entry in validator_keys.json")]
@@ -140,13 +154,14 @@ impl KeyStore {
         has_marker: bool,
     ) -> Result<(), KeysError> {
         let directory = OsDisk::open(path)?;
-        if path.join(files::VALIDATOR_KEYS_FILE).exists() {
+        let key_file = KeyFile::open(path, config, None)?;
+        if key_file.exists() {
             return Err(KeysError::AlreadyExists);
         }
         let machine = has_marker.then(|| Machine::open(path, config.genesis_block_root));
         let machine = machine.unwrap_or_default();
         Self::create_records(&directory, config, keys.clone(), first_signing_slot, &machine)?;
-        files::write_validator_keys(path, config, keys)
+        key_file.write_keys(keys)
     }
 
     /// Writes fresh records for `keys`, which have signed nothing for `first_signing_slot` or later.
@@ -192,25 +207,36 @@ impl KeyStore {
 
     /// Opens and locks a keys directory. An empty or absent one yields a node without validators.
     pub fn open_directory(path: &Path, config: &NetworkConfig) -> Result<Self, KeysError> {
-        Self::open_locked_directory(Arc::new(OsDisk::open(path)?), path, config)
+        let directory = Arc::new(OsDisk::open(path)?);
+        Self::open_locked_directory(directory, &KeyFile::open(path, config, None)?, config)
     }
 
-    /// Like `open_directory`, for the `directory` that the caller has opened at `path`.
+    /// Like `open_directory`, for the `directory` of `key_file`, which the caller has opened. It fails if that file
+    /// is absent although the directory shows that it should have validators.
     pub fn open_locked_directory(
+        directory: Arc<dyn Disk>,
+        key_file: &KeyFile,
+        config: &NetworkConfig,
+    ) -> Result<Self, KeysError> {
+        let path = key_file.get_directory();
+        files::check_for_unusable_keys(path)?;
+        let store = Self::open_with_keys(directory, path, config, key_file.read_keys()?)?;
+        match key_file.exists() || store.validators.store.table.bytes.is_empty() {
+            true => Ok(store),
+            false => Err(KeysError::MissingKeyFile(key_file.get_path().into())),
+        }
+    }
+
+    /// Opens the records of `directory`, which the caller has opened at `path`, for the `keys` of its key file.
+    pub fn open_with_keys(
         directory: Arc<dyn Disk>,
         path: &Path,
         config: &NetworkConfig,
+        keys: Vec<KeyEntry>,
     ) -> Result<Self, KeysError> {
-        let keys = files::read_validator_keys(path, config)?;
         json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
         let machine = Machine::open(path, config.genesis_block_root);
         let mut store = Self::open_records(&*directory, config, keys, &machine)?;
-        if store.validators.is_empty() && !store.validators.store.table.bytes.is_empty() {
-            tracing::warn!(
-                "{} has no validator, but the signing record lists some; they do not sign",
-                path.join(files::VALIDATOR_KEYS_FILE).display()
-            );
-        }
         store.node.store.directory = Some(directory.clone());
         store.validators.store.directory = Some(directory);
         Ok(store)

@@ -30,6 +30,7 @@ use self::request::Session;
 use self::signer::{Signer, find_key_file};
 use crate::account_key::AccountKey;
 use crate::key_files::generate_secret_keys;
+use crate::password_file::KeysPassword;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node's finalized state is ahead of its light-client update for about a slot.
@@ -63,6 +64,8 @@ pub struct Connection {
     /// An account's key file. `exit` and `set-owner` also take a keys directory or a builder's key file.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    #[command(flatten)]
+    keys_password: KeysPassword,
     #[command(flatten)]
     trust: TrustArguments,
     /// Holds the newest proven root and the signed operations. [default: beside the key file]
@@ -250,7 +253,7 @@ impl Connection {
     fn open_files(&self) -> anyhow::Result<(NetworkConfig, ApiClient, Signer, Journal)> {
         let (config, key_file) = (NetworkConfig::load(&self.network)?, find_key_file(&self.key)?);
         let client = ApiClient::new(&self.api)?.with_progress_timeout(PROGRESS_TIMEOUT);
-        let signer = Signer::load(&key_file, &config)?;
+        let signer = Signer::load(&key_file, self.keys_password.read_password()?, &config)?;
         let journal = Journal::open(&key_file, self.state_file.clone(), &config)?;
         Ok((config, client, signer, journal))
     }

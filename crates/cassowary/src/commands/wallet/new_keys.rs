@@ -5,10 +5,9 @@ use std::path::Path;
 
 use anyhow::ensure;
 use cassowary_node::builder::BuilderKey;
-use cassowary_storage::{KeyStore, OsDisk, create_directory_durably};
+use cassowary_storage::{KeyFile, KeyStore, OsDisk, VALIDATOR_KEYS_FILE, create_directory_durably};
 use cassowary_types::{NetworkConfig, SecretKey};
 
-use super::signer::{VALIDATOR_KEYS_FILE, read_validator_key_file};
 use crate::key_files::{check_output_directory, generate_secret_keys};
 
 /// Marks a keys directory without a key file as a killed run's, whose records belong to unused keys. It is
@@ -51,13 +50,13 @@ pub fn obtain_validator_keys(
     }
     // An earlier run can have been killed before this sync.
     File::open(directory)?.sync_all()?;
-    let keys = read_validator_key_file(&directory.join(VALIDATOR_KEYS_FILE), config)?;
+    let keys = KeyFile::open(directory, config, None)?.read_keys()?;
     ensure!(
-        keys.len() == count && keys.iter().all(|key| key.index.is_none()),
+        keys.len() == count && keys.iter().all(|(index, _)| index.is_none()),
         "--output-dir {} has other keys than a deposit with --count {count} creates",
         directory.display()
     );
-    Ok(keys.into_iter().map(|key| key.secret_key).collect())
+    Ok(keys.into_iter().map(|(_, secret_key)| secret_key).collect())
 }
 
 /// Like `obtain_validator_keys`, for the key file `path` of a builder.

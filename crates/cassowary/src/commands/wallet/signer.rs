@@ -4,31 +4,25 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use cassowary_api::client::ApiClient;
+use cassowary_keystore::Password;
 use cassowary_node::builder::BuilderKey;
 use cassowary_storage::json_file::{check_permissions, read_key_file};
-use cassowary_types::{NetworkConfig, PublicKey, Role, Root, SecretKey};
+use cassowary_storage::{KeyFile, VALIDATOR_KEYS_FILE};
+use cassowary_types::{NetworkConfig, PublicKey, Role, SecretKey};
 use serde::Deserialize;
 
 use crate::account_key::AccountKey;
 
-pub const VALIDATOR_KEYS_FILE: &str = "validator_keys.json";
-
 /// A validator's or a builder's key. One that was created for a deposit has no index in its file.
-#[derive(Deserialize)]
 pub struct SubjectKey {
     pub index: Option<u64>,
     pub secret_key: SecretKey,
 }
 
 #[derive(Deserialize)]
-struct ValidatorKeys {
-    genesis_block_root: Root,
-    validators: Vec<SubjectKey>,
-}
-
-#[derive(Deserialize)]
 struct FileKind {
     validators: Option<serde::de::IgnoredAny>,
+    crypto: Option<serde::de::IgnoredAny>,
     public_key: Option<serde::de::IgnoredAny>,
 }
 
@@ -44,27 +38,19 @@ pub fn find_key_file(path: &Path) -> anyhow::Result<PathBuf> {
     path.canonicalize().with_context(|| format!("cannot open the key file {}", path.display()))
 }
 
-/// Unlike a `KeyStore`, it works while a node has locked the keys directory.
-pub fn read_validator_key_file(
-    path: &Path,
-    config: &NetworkConfig,
-) -> anyhow::Result<Vec<SubjectKey>> {
-    let ValidatorKeys { genesis_block_root, validators } = read_key_file(path)?;
-    ensure!(
-        genesis_block_root == config.genesis_block_root,
-        "genesis_block_root of {} is {genesis_block_root}, expected {}",
-        path.display(),
-        config.genesis_block_root
-    );
-    Ok(validators)
-}
-
 impl Signer {
-    pub fn load(path: &Path, config: &NetworkConfig) -> anyhow::Result<Self> {
+    pub fn load(
+        path: &Path,
+        password: Option<Password>,
+        config: &NetworkConfig,
+    ) -> anyhow::Result<Self> {
         check_permissions(path)?;
-        let FileKind { validators, public_key } = read_key_file(path)?;
-        if validators.is_some() {
-            return Ok(Self::Subjects(Role::Validator, read_validator_key_file(path, config)?));
+        let FileKind { validators, crypto, public_key } = read_key_file(path)?;
+        if validators.is_some() || crypto.is_some() {
+            let keys = KeyFile::open_path(path.into(), config, password.as_ref())?.read_keys()?;
+            let keys = (keys.into_iter())
+                .map(|(index, secret_key)| SubjectKey { index: index.map(u64::from), secret_key });
+            return Ok(Self::Subjects(Role::Validator, keys.collect()));
         }
         if public_key.is_none() {
             let key = BuilderKey::load(path, config)?;

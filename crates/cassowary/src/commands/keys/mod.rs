@@ -1,6 +1,9 @@
 //! `cassowary keys`: for a party that takes part in a genesis without revealing its secret keys, and
 //! for the operator of a node's keys directory.
 
+mod directory;
+mod encryption;
+
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
@@ -9,16 +12,19 @@ use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters, KeyList};
 use cassowary_storage::json_file::check_permissions;
 use cassowary_storage::{
-    KeyStore, ValidatorKey, check_key_file_network, create_directory_durably,
-    create_marker_directory, write_consent,
+    KeyFile, KeyStore, ValidatorKey, create_directory_durably, create_marker_directory,
+    write_consent,
 };
 use cassowary_types::{GENESIS_FILE, NetworkConfig, SecretKey, SignatureScheme, read_system_time};
+use rayon::prelude::*;
 
+use self::encryption::{DecryptArguments, EncryptArguments};
 use crate::directory_owner::enter_as_owner;
 use crate::key_files::{
     KeyWithProof, PUBLIC_KEYS_FILE, PublicKeys, SECRET_KEYS_FILE, SecretKeys,
     check_output_directory, verify_key_files,
 };
+use crate::progress::Progress;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,6 +37,10 @@ pub enum Command {
     /// otherwise at its next start in this boot. If its chain lacks anything that its keys have signed or that it
     /// has reported, finality can revert and its validators can be slashed.
     AcceptCopy(DirectoryArguments),
+    /// Encrypts the keys of a keys directory that is not in use, or changes their password.
+    Encrypt(EncryptArguments),
+    /// Stores the keys of a keys directory that is not in use without a password.
+    Decrypt(DecryptArguments),
 }
 
 #[derive(clap::Args)]
@@ -74,6 +84,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Generate(arguments) => generate_keys(arguments),
         Command::Install(arguments) => install_keys(arguments),
         Command::AcceptCopy(arguments) => accept_copy(arguments),
+        Command::Encrypt(arguments) => encryption::encrypt_keys(arguments),
+        Command::Decrypt(arguments) => encryption::decrypt_keys(arguments),
     }
 }
 
@@ -89,7 +101,7 @@ fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {
         "--keys-dir {} has neither validator_keys.json nor signing_record.0",
         keys_dir.display()
     );
-    check_key_file_network(Path::new("."), &config).with_context(describe_failure)?;
+    KeyFile::check_network(Path::new("."), &config).with_context(describe_failure)?;
     let directory = create_marker_directory(&path, config.genesis_block_root)
         .and_then(|directory| write_consent(&directory).map(|()| directory))
         .context("cannot write to the marker directory")?;
@@ -172,10 +184,11 @@ fn find_indices(
     registered_keys: &KeyList,
 ) -> anyhow::Result<Vec<(u32, SecretKey)>> {
     let indices: HashMap<_, _> = registered_keys.iter().zip(0..).collect();
+    let progress = Progress::new("public keys derived", secret_keys.len());
     let find_index = |secret_key| {
-        let key = scheme.derive_public_key(&secret_key);
+        let key = progress.count_item(scheme.derive_public_key(&secret_key));
         let index = indices.get(&key);
         Ok((*index.with_context(|| format!("the genesis state lacks key {}", key.0))?, secret_key))
     };
-    secret_keys.into_iter().map(find_index).collect()
+    secret_keys.into_par_iter().map(find_index).collect()
 }
