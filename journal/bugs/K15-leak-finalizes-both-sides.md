@@ -11,12 +11,15 @@ of the stake is promised to finalize again. [The majority rule](../majority-rule
 `heads_converge_after_a_partition_that_outlasts_the_leak` splits 128 validators into 85 and 43 for 4,400 epochs, with the real state transition.
 It passes under version 2, and fails with the same chains under version 1.
 
-## What remains
+## What remains is a limit
 
 - A network at version 1 has the bug until it upgrades.
 - Validators that sign slashable votes on both sides count toward both majorities. With 42 of 128 doing so, and 43 honest ones on each side, both
-  sides still finalize, after 433 epochs. That was the original test, which used equivocators to be short. It is now
-  `known_issues::equivocators_let_the_leak_finalize_both_sides_of_a_partition`. With a share `m` as the majority, two finalizing sides have at
+  sides still finalize, after 433 epochs. That was the original test, which used equivocators to be short. With a share `m` as the majority, two finalizing sides have at
   least `2m - 1` of the stake in common, so only a `majority_percent` of 66 would cover a third of equivocators, and the leak could then restore nothing.
+
+Until the heal, a node on either side has the inputs of a run in which the other 43 validators are gone for good, where the leak has to restore finality.
+No behaviour is right in both runs: `long_partition_with_equivocators_equals_an_outage_of_the_other_side`. Version 1 promises that recovery to any share of
+the stake, and its blocks' validity cannot change, so the same argument covers it without equivocators.
 
 The operator resolves either case by starting one side from the other's checkpoint, with new directories.

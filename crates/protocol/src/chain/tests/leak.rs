@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cassowary_state::{GenesisOptions, complete_block, process_slots};
-use cassowary_types::{Domain, Epoch, Parameters, SignedBeaconBlock};
+use cassowary_types::{Domain, Epoch, Head, Parameters, SignedBeaconBlock};
 
 use super::*;
 use crate::votes::tests::sign_vote;
@@ -52,35 +52,35 @@ fn build_side(voters: Range<ValidatorIndex>) -> Vec<Arc<SignedBeaconBlock>> {
     blocks
 }
 
-/// Checks that two nodes have one head and finality, whichever side each of them receives first.
-fn check_heal(voters: [Range<ValidatorIndex>; 2]) {
-    let sides = voters.map(build_side);
-    let heads = [[0, 1], [1, 0]].map(|order| {
-        let mut node = Harness::new(&create_version_2_builder());
-        let mut current_slot = 0;
-        for blocks in order.into_iter().flat_map(|index| sides[index].chunks(1024)) {
-            for block in blocks {
-                current_slot = block.message.slot.max(current_slot + 1);
-                node.chain.import_block(block.clone(), current_slot, true).unwrap();
-            }
-            node.update_head();
+/// Returns the head of a node that receives `sides` in order, and has finalized during the leak.
+fn import_sides(sides: &[&[Arc<SignedBeaconBlock>]]) -> Head {
+    let mut node = Harness::new(&create_version_2_builder());
+    let mut current_slot = 0;
+    for blocks in sides.iter().flat_map(|side| side.chunks(1024)) {
+        for block in blocks {
+            current_slot = block.message.slot.max(current_slot + 1);
+            node.chain.import_block(block.clone(), current_slot, true).unwrap();
         }
-        assert!(node.chain.get_finalized().epoch > 100);
-        node.chain.get_head()
-    });
-    assert!(heads[0] == heads[1], "the heads differ after the heal");
+        node.update_head();
+    }
+    assert!(node.chain.get_finalized().epoch > 100);
+    node.chain.get_head()
 }
 
 #[test]
 fn heads_converge_after_a_partition_that_outlasts_the_leak() {
-    check_heal([0..85, 85..128]);
+    let [first, second] = [0..85, 85..128].map(build_side);
+    assert_eq!(import_sides(&[&first, &second]), import_sides(&[&second, &first]));
 }
 
-mod known_issues {
-    /// Of 128 validators, 42 sign slashable votes on both sides, which gives each side a majority.
-    #[test]
-    #[should_panic(expected = "the heads differ after the heal")]
-    fn equivocators_let_the_leak_finalize_both_sides_of_a_partition() {
-        super::check_heal([0..85, 43..128]);
-    }
+/// Each side has 85 of 128 validators, of which 42 sign on both.
+#[test]
+fn long_partition_with_equivocators_equals_an_outage_of_the_other_side() {
+    let [first, second] = [0..85, 43..128].map(build_side);
+    // In an outage a side's blocks are all that exist, so the node must finalize them.
+    let outage_heads = [import_sides(&[&first]), import_sides(&[&second])];
+    // In the partition it has those inputs until the heal, and then cannot revert its finality.
+    let partition_heads = [import_sides(&[&first, &second]), import_sides(&[&second, &first])];
+    assert_eq!(partition_heads, outage_heads);
+    assert_ne!(partition_heads[0], partition_heads[1]);
 }
