@@ -10,7 +10,7 @@ use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
 use cassowary_protocol::history::{HistoryProgress, RootRequest};
 use cassowary_protocol::operations::OperationRefusal;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
-use cassowary_storage::{ChainStore, HistoryReader, StorageError};
+use cassowary_storage::{ChainStore, HistoryReader, StateArchive, StorageError};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     Checkpoint, Epoch, NetworkConfig, Root, SignedOperation, Slot, Timestamp, read_system_time,
@@ -139,6 +139,7 @@ pub struct ApiContext {
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub history_progress: watch::Receiver<HistoryProgress>,
+    pub state_archive: Option<Arc<StateArchive>>,
     pub network: Network,
     pub metrics: PrometheusHandle,
 }

@@ -1,5 +1,6 @@
 //! The HTTP API and its client. See `docs/api.md`.
 
+mod archived_states;
 mod block_id;
 mod block_reader;
 pub mod client;

@@ -95,9 +95,11 @@ const _: () = assert!(BODY_POOL.guaranteed_bytes >= Topic::SealedPayload.get_max
 pub const MAX_BLOCKING_TASK_COUNT: usize = 3;
 /// Reads that need more than `READ_TASK_BYTES`, such as those of payloads, at one time.
 pub const MAX_LARGE_READ_TASK_COUNT: usize = 1;
+/// Archived states that are rebuilt at one time. Each needs the memory of two states.
+pub const MAX_STATE_REPLAY_COUNT: usize = 1;
 /// Blocking threads that all of these tasks need. Each further one would only add a heap arena.
 pub const MAX_BLOCKING_THREAD_COUNT: usize =
-    2 * MAX_BLOCKING_TASK_COUNT + MAX_LARGE_READ_TASK_COUNT;
+    2 * MAX_BLOCKING_TASK_COUNT + MAX_LARGE_READ_TASK_COUNT + MAX_STATE_REPLAY_COUNT;
 /// Reads of single records that wait for the disk at one time. Each makes four or five disk reads.
 pub const MAX_DISK_TASK_COUNT: usize = 64;
 /// Requests of one route that wait for one kind of task. Further ones get 503 at once.

@@ -18,6 +18,7 @@ use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::archived_states::ArchivedStates;
 use crate::cors::allow_origins;
 use crate::download_queues::DownloadQueues;
 use crate::encoding::{Encoded, EncodingCache};
@@ -46,6 +47,7 @@ pub(crate) struct Server {
     requested_roots: mpsc::Sender<RootRequest>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
+    pub archived_states: ArchivedStates,
     pub network: Network,
     pub status: StatusReader,
     pub metrics: PrometheusHandle,
@@ -89,6 +91,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         requested_roots: context.requested_roots,
         chain_store: context.chain_store,
         history: context.history,
+        archived_states: ArchivedStates::new(context.state_archive),
         network: context.network,
         metrics: context.metrics,
         events: EventHub::new(max_connection_count * MAX_SUBSCRIBER_COUNT / MAX_CONNECTION_COUNT),

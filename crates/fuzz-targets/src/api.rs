@@ -78,6 +78,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         requested_roots: mpsc::channel(1).0,
         chain_store: FIXTURE.chain_store.clone(),
         history: FIXTURE.reader.clone(),
+        state_archive: None,
         history_progress: tokio::sync::watch::channel(Default::default()).1,
         network,
         metrics: PrometheusBuilder::new().build_recorder().handle(),

@@ -15,6 +15,7 @@ mod options;
 mod priority;
 mod rules;
 mod runtime;
+mod state_archive;
 pub mod state_file;
 mod status_line;
 mod vote_metrics;

@@ -44,6 +44,9 @@ pub struct NodeOptions {
     pub history_slots: Option<u64>,
     /// `None` keeps the value that the data directory stores.
     pub payload_retention: Option<PayloadRetention>,
+    /// Serves the state of every finalized slot. It is off because only explorers need that, and it costs a replay
+    /// of the whole chain and the disk space of all blocks. See `journal/state-archive.md`.
+    pub has_state_archive: bool,
     pub download_order: DownloadOrder,
     pub upload_mbit_s: Option<f64>,
     pub download_mbit_s: Option<f64>,

@@ -31,6 +31,7 @@ use crate::keys_directory::open_keys_directory;
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
 use crate::rules::{adopt_schedule, read_trusted_epoch, record_trust};
+use crate::state_archive::{open_state_archive, start_extending_archive};
 use crate::status_line::log_status_lines;
 use crate::vote_metrics::VoteMetrics;
 use crate::{Environment, NodeError, NodeOptions};
@@ -137,6 +138,7 @@ fn create_api_context(
         requested_roots: history.get_root_priority_sender(),
         chain_store: chain_store.clone(),
         history: history_reader.clone(),
+        state_archive: None,
         history_progress: history.watch_progress(),
         network: network.clone(),
         metrics,
@@ -229,6 +231,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     stores.chain =
         recover_finality(&config, stores.chain, keys.get_finality_floor(), &history_reader)?;
     let chain_store = stores.chain.clone();
+    let state_archive = open_state_archive(&options, &environment, history_reader.clone())?;
     // No earlier process is running once the directories are locked.
     let start_time = Instant::now();
     let address = options.api_address;
@@ -264,7 +267,10 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         &keys,
         metrics,
     );
-    start_api(listener, context, &keys)?;
+    if let Some(archive) = &state_archive {
+        start_extending_archive(archive.clone(), &options, api.chain_status.clone())?;
+    }
+    start_api(listener, ApiContext { state_archive, ..context }, &keys)?;
     let ApiChannels { chain_status, event_sender, query_receiver } = api;
 
     let read_epoch = || get_epoch(config.get_slot_at((environment.clock)()));

@@ -74,6 +74,19 @@ impl ChunkTree {
         }
     }
 
+    /// Returns a list of the same length, whose 64-bit words are `combine` of its own and those of `other`.
+    /// `combine(word, 0)` must be `word`, and no byte of its result may depend on a higher one.
+    pub fn combine_words(&self, other: &Self, combine: fn(u64, u64) -> u64) -> Self {
+        let mut result = Self::new(self.layout, self.len());
+        for (index, bytes) in self.iter_chunk_bytes().enumerate() {
+            let own = &self.contents.chunks[index];
+            let other = other.contents.chunks.get(index).unwrap_or(&ZERO_CHUNK);
+            let words: [u64; CHUNK_BYTES / 8] = std::array::from_fn(|i| combine(own[i], other[i]));
+            result.fill_chunks(index, &bytemuck::bytes_of(&words)[..bytes.len()]);
+        }
+        result
+    }
+
     pub fn get_root(&self) -> Root {
         self.contents.get_root_with(|contents| {
             self.layout.compute_root(contents.length, &self.get_chunk_roots(), CHUNK_HEIGHT)

@@ -9,6 +9,7 @@ mod keys;
 mod payload_reader;
 mod payloads;
 mod snapshots;
+mod state_archive;
 
 pub use chain::{
     BlockKey, CHAIN_BLOCK_COLUMNS, CHAIN_FORMAT_VERSION, ChainStore, ChainSummary, Column,
@@ -34,8 +35,11 @@ pub use payloads::{
     get_payload_segment_start,
 };
 pub use snapshots::*;
+pub use state_archive::{ARCHIVED_STATE_INTERVAL_SLOTS, StateArchive};
 
 /// The subdirectory of a data directory that holds the [`ChainStore`].
 pub const CHAIN_DIRECTORY: &str = "chain";
 /// The subdirectory that holds the [`HistoryStore`] and the [`SnapshotStore`].
 pub const HISTORY_DIRECTORY: &str = "history";
+/// The subdirectory that holds the [`StateArchive`].
+pub const STATE_ARCHIVE_DIRECTORY: &str = "states";

@@ -34,9 +34,9 @@ use crate::upload::{Upload, decode_body, read_upload};
 const JSON_EXPANSION_FACTOR: usize = 4;
 
 /// Returns the state that the parameter `state_id` selects, by default the head's.
-fn select_state(server: &Server, query: &QueryString) -> ApiResult<SelectedState> {
+async fn select_state(server: &Arc<Server>, query: &QueryString) -> ApiResult<SelectedState> {
     let state_id = query.parse_optional::<String>("state_id")?;
-    let selected = require_state(server, state_id.as_deref().unwrap_or("head"))?;
+    let selected = require_state(server, state_id.as_deref().unwrap_or("head")).await?;
     match selected.state.get_parameters() {
         Some(_) => Ok(selected),
         None => {
@@ -53,7 +53,7 @@ async fn answer_for_account<T: Serialize + 'static>(
     read: fn(&BeaconState, &PublicKey) -> Option<T>,
 ) -> ApiResult<Encoded> {
     let key = PublicKey(parse_parameter("public_key", key)?);
-    let SelectedState { state, is_finalized } = select_state(&server, query)?;
+    let SelectedState { state, is_finalized } = select_state(&server, query).await?;
     let encode = move |_: &Server| {
         let data = read(&state, &key)
             .ok_or_else(|| ApiError::NotFound(format!("{} has no account", key.0)))?;
@@ -89,7 +89,7 @@ struct SupplyEntry {
 }
 
 pub async fn get_supply(State(server): SharedServer, query: QueryString) -> ApiResult<Encoded> {
-    let SelectedState { state, is_finalized } = select_state(&server, &query)?;
+    let SelectedState { state, is_finalized } = select_state(&server, &query).await?;
     let encode = move |_: &Server| {
         let terms = state.compute_supply().unwrap_or_default();
         let data = SupplyEntry { slot: state.get_slot(), total: terms.get_total(), terms };

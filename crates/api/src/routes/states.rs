@@ -1,4 +1,4 @@
-//! The two states that the API holds, head and finalized, with their checkpoints and committees.
+//! The head's state, the finalized one and archived ones, with their checkpoints and committees.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -37,33 +37,58 @@ pub fn get_epoch_slots(epoch: Epoch) -> Range<Slot> {
     get_start_slot(epoch)..get_start_slot(epoch + 1)
 }
 
-pub fn require_state(server: &Server, state_id: &str) -> ApiResult<SelectedState> {
+pub async fn require_state(server: &Arc<Server>, state_id: &str) -> ApiResult<SelectedState> {
     let id = parse_parameter("state_id", state_id)?;
-    select_state(&*server.require_snapshot()?, id)
+    select_state(server, &*server.require_snapshot()?, id).await
 }
 
-fn select_state(snapshot: &ChainSnapshot, id: BlockId) -> ApiResult<SelectedState> {
+fn find_loaded_state(snapshot: &ChainSnapshot, id: BlockId) -> Option<SelectedState> {
     let (head, finalized) = (&snapshot.head_header, &snapshot.finalized.block.message);
     let names_block = |slot, state_root| match id {
         BlockId::Genesis => slot == 0,
         _ => id == BlockId::Slot(slot) || id == BlockId::Root(state_root),
     };
     if id == BlockId::Finalized || names_block(finalized.slot, finalized.state_root) {
-        Ok(SelectedState { state: Arc::clone(&snapshot.finalized.state), is_finalized: true })
-    } else if id == BlockId::Head || names_block(head.slot, head.state_root) {
-        Ok(SelectedState { state: Arc::clone(&snapshot.head_state), is_finalized: false })
+        Some(SelectedState { state: Arc::clone(&snapshot.finalized.state), is_finalized: true })
     } else {
-        let (subject, cause) =
-            (format!("state {id}"), "it serves only the head's state and the finalized one");
-        // Any block after the finalized one can still become the head or the finalized block.
-        Err(match id {
-            BlockId::Slot(slot) if slot >= snapshot.get_first_unfinalized_slot() => {
-                ApiError::NotHeld { subject, cause }
-            }
-            BlockId::Root(_) => ApiError::NotHeld { subject, cause },
-            _ => ApiError::Gone { subject, cause },
-        })
+        (id == BlockId::Head || names_block(head.slot, head.state_root))
+            .then(|| SelectedState { state: Arc::clone(&snapshot.head_state), is_finalized: false })
     }
+}
+
+/// Returns the slot of the finalized block whose post-state has `root`.
+async fn locate_state_root(server: &Arc<Server>, root: Root) -> ApiResult<Slot> {
+    let search = move |server: &Server| {
+        let slot = server.history.search_state_slot(root);
+        let slot = slot.map_err(|it| ApiError::from_history(it, format_args!("state {root}")))?;
+        // No node can prove that a root names no state: its block may be in transit.
+        slot.ok_or(ApiError::NotHeld {
+            subject: format!("state {root}"),
+            cause: "neither its head nor a finalized block that it holds has this state root",
+        })
+    };
+    Arc::clone(server).run_long_read_task(search).await
+}
+
+async fn select_state(
+    server: &Arc<Server>,
+    snapshot: &ChainSnapshot,
+    id: BlockId,
+) -> ApiResult<SelectedState> {
+    if let Some(selected) = find_loaded_state(snapshot, id) {
+        return Ok(selected);
+    }
+    let (subject, cause) = (format!("state {id}"), "it serves the head's state and finalized ones");
+    let slot = match id {
+        BlockId::Genesis => 0,
+        BlockId::Slot(slot) if slot < snapshot.get_first_unfinalized_slot() => slot,
+        // Any later block can still become the head or the finalized block.
+        BlockId::Slot(_) => return Err(ApiError::NotHeld { subject, cause }),
+        BlockId::Root(root) => locate_state_root(server, root).await?,
+        _ => return Err(ApiError::Gone { subject, cause }),
+    };
+    let state = server.archived_states.read_state(slot, &snapshot.finalized.state).await?;
+    Ok(SelectedState { state, is_finalized: true })
 }
 
 pub async fn get_finality(
@@ -72,7 +97,7 @@ pub async fn get_finality(
 ) -> ApiResult<Encoded> {
     let id = parse_parameter("state_id", &id)?;
     let snapshot = server.require_snapshot()?;
-    let SelectedState { state, is_finalized } = select_state(&snapshot, id)?;
+    let SelectedState { state, is_finalized } = select_state(&server, &snapshot, id).await?;
     // The head's state can record less than the node has finalized, which would look like a revert.
     let (justified, finalized) = match id {
         BlockId::Head => (snapshot.justified, snapshot.finalized.checkpoint),
@@ -104,33 +129,32 @@ pub async fn get_finality(
 }
 
 /// Answers for every block's post-state, since its header has the root.
-pub async fn get_root(State(server): SharedServer, PathText(id): PathText) -> ApiResult<Encoded> {
-    let id = parse_parameter("state_id", &id)?;
-    let encode = move |server: &Server| {
-        let read_from_header = || {
-            let reader = BlockReader::new(server);
-            let location = reader.locate_block(id)?;
-            Ok((reader.read_header(location)?.header.message.state_root, location.is_finalized))
-        };
-        let (root, is_finalized) = match id {
-            BlockId::Root(root) => {
-                (root, select_state(&*server.require_snapshot()?, id)?.is_finalized)
-            }
-            _ => read_from_header().map_err(|error| match error {
-                ApiError::NotFound(_) => ApiError::Gone {
-                    subject: format!("state {id}"),
-                    cause: "it computes no root for a slot without a block",
-                },
-                error => error,
-            })?,
-        };
-        Ok(encode_json(&Annotated::new(json!({ "root": root })).with_finality(is_finalized)))
+pub async fn get_root(State(server): SharedServer, PathText(text): PathText) -> ApiResult<Encoded> {
+    let id = parse_parameter("state_id", &text)?;
+    let read_from_header = move |server: &Server| {
+        let reader = BlockReader::new(server);
+        let location = reader.locate_block(id)?;
+        Ok((reader.read_header(location)?.header.message.state_root, location.is_finalized))
     };
-    server.run_read_task(encode).await
+    let (root, is_finalized) = match id {
+        BlockId::Root(root) => match find_loaded_state(&*server.require_snapshot()?, id) {
+            Some(selected) => (root, selected.is_finalized),
+            None => locate_state_root(&server, root).await.map(|_| (root, true))?,
+        },
+        _ => match Arc::clone(&server).run_read_task(read_from_header).await {
+            // A skipped slot has a state, but no header.
+            Err(ApiError::NotFound(_)) => {
+                let SelectedState { state, is_finalized } = require_state(&server, &text).await?;
+                (server.run_long_read_task(move |_| Ok(state.compute_root())).await?, is_finalized)
+            }
+            result => result?,
+        },
+    };
+    Ok(encode_json(&Annotated::new(json!({ "root": root })).with_finality(is_finalized)))
 }
 
 pub async fn get_fork(State(server): SharedServer, PathText(id): PathText) -> ApiResult<Encoded> {
-    let SelectedState { state, is_finalized } = require_state(&server, &id)?;
+    let SelectedState { state, is_finalized } = require_state(&server, &id).await?;
     let fork = describe_fork(&server.config.schedule, state.get_rules().upgrade_epoch);
     Ok(encode_json(&Annotated::new(fork).with_finality(is_finalized)))
 }
@@ -159,7 +183,7 @@ pub async fn get_committees(
     if let Some(index @ 1..) = query.parse_optional::<u64>("index")? {
         return Err(ApiError::BadRequest(format!("index is {index}, expected 0")));
     }
-    let SelectedState { state, is_finalized } = require_state(&server, &id)?;
+    let SelectedState { state, is_finalized } = require_state(&server, &id).await?;
     let epoch = epoch.or(slot.map(get_epoch)).unwrap_or(state.get_epoch());
     let shuffling =
         state.get_shuffling(epoch).map_err(|error| ApiError::BadRequest(error.to_string()))?;
@@ -188,7 +212,7 @@ pub async fn get_sync_committee(
     query: QueryString,
 ) -> ApiResult<Encoded> {
     let epoch = query.parse_optional::<Epoch>("epoch")?;
-    let SelectedState { state, is_finalized } = require_state(&server, &id)?;
+    let SelectedState { state, is_finalized } = require_state(&server, &id).await?;
     let epoch = epoch.unwrap_or(state.get_epoch());
     let seats =
         state.get_sync_committee_indices(epoch.saturating_mul(SLOTS_PER_EPOCH)).map_err(|_| {

@@ -132,7 +132,7 @@ pub async fn get_validator(
     PathText((state_id, id)): PathText<(String, String)>,
 ) -> ApiResult<Encoded> {
     let id = parse_parameter("id", &id)?;
-    let SelectedState { state, is_finalized } = require_state(&server, &state_id)?;
+    let SelectedState { state, is_finalized } = require_state(&server, &state_id).await?;
     let encode = move |_: &Server| {
         let data = (state.iter_validators_at(resolve_indices(&state, vec![id])).next())
             .map(describe_validator)
@@ -223,7 +223,7 @@ async fn list_validators(
     Filter { ids, page, statuses }: Filter,
     detail: Detail,
 ) -> ApiResult<Encoded> {
-    let SelectedState { state, is_finalized } = require_state(&server, state_id)?;
+    let SelectedState { state, is_finalized } = require_state(&server, state_id).await?;
     let validator_count = state.get_validator_count() as u64;
     let page = match page {
         Some(page) => page,

@@ -95,6 +95,10 @@ pub struct Arguments {
     /// all and backfills recent ones. Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     payload_retention: Option<PayloadRetention>,
+    /// Serves the validators, balances and committees of every finalized slot. It needs `genesis.ssz`, and
+    /// keeps all blocks.
+    #[arg(long)]
+    state_archive: bool,
     /// The order in which history is requested.
     #[arg(long, value_name = "ORDER", default_value = "rarest-first")]
     backfill_order: BackfillOrder,
@@ -115,6 +119,10 @@ impl Arguments {
                 "--{name}-limit is {limit}, expected 0.1 to 1000000"
             );
         }
+        ensure!(
+            !self.state_archive || self.history_slots.0.is_none(),
+            "--state-archive needs every block, so it excludes --history-slots"
+        );
         Ok(NodeOptions {
             config: NetworkConfig::load(&self.network)?,
             genesis_file: self.network.parent().unwrap_or(Path::new(".")).join(GENESIS_FILE),
@@ -134,6 +142,7 @@ impl Arguments {
             api_allowed_origins: self.api_allowed_origins,
             history_slots: self.history_slots.0,
             payload_retention: self.payload_retention,
+            has_state_archive: self.state_archive,
             download_order: match self.backfill_order {
                 BackfillOrder::RarestFirst => DownloadOrder::RarestFirst,
                 BackfillOrder::HoldersOnly => DownloadOrder::HoldersOnly,

@@ -17,7 +17,7 @@ use cassowary_protocol::chain::ImportOutcome;
 use cassowary_protocol::history::RootRequest;
 use cassowary_protocol::operations::{Context, Operations};
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
-use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, MemoryDisk};
+use cassowary_storage::{ChainStore, HistoryOptions, HistoryStore, MemoryDisk, StateArchive};
 use cassowary_types::{
     Decode, NetworkConfig, PayloadStatus, SignedBeaconBlock, SignedExecutionPayloadBid,
     SignedExecutionPayloadEnvelope, Slot, Timestamp, read_system_time,
@@ -50,6 +50,7 @@ pub struct TestNode {
     pub chain: Chain,
     pub chain_disk: Arc<MemoryDisk>,
     pub history_disk: Arc<MemoryDisk>,
+    state_archive: Option<Arc<StateArchive>>,
     pub config: NetworkConfig,
     pub requested_slots: mpsc::Receiver<Slot>,
     pub requested_roots: mpsc::Receiver<RootRequest>,
@@ -87,6 +88,7 @@ impl TestNode {
             chain: Chain::open(config.clone(), store).unwrap(),
             chain_disk,
             history_disk: disk.clone(),
+            state_archive: None,
             config: config.clone(),
             requested_slots: mpsc::channel(1).1,
             requested_roots: mpsc::channel(1).1,
@@ -121,6 +123,7 @@ impl TestNode {
             requested_roots: root_sender,
             chain_store: self.chain.get_store().clone(),
             history: self.history.get_reader(),
+            state_archive: self.state_archive.clone(),
             history_progress: tokio::sync::watch::channel(Default::default()).1,
             network: self.network.0.clone(),
             metrics: PrometheusBuilder::new().build_recorder().handle(),
@@ -140,6 +143,14 @@ impl TestNode {
         server.task.abort();
         server.task.await.unwrap_err();
         self.start_server(TcpListener::from_std(server.listener).unwrap());
+    }
+
+    /// Restarts the server with a state archive on `disk`.
+    pub async fn open_state_archive(&mut self, disk: Arc<MemoryDisk>) -> Arc<StateArchive> {
+        let archive = StateArchive::open(disk, self.config.clone(), self.history.get_reader());
+        self.state_archive = Some(Arc::new(archive.unwrap()));
+        self.restart_server().await;
+        self.state_archive.clone().unwrap()
     }
 
     /// Leaves the status as a pause of the whole process does.

@@ -19,6 +19,7 @@ mod publishing;
 mod reorganization;
 mod routes;
 mod specification;
+mod state_archive;
 mod status;
 mod trust;
 mod wallet;

@@ -127,7 +127,17 @@ impl BeaconState {
     /// and is shared. The encoding has no checksum: compare the state's root with a trusted one before
     /// using it.
     pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, EncodingError> {
-        let sections = read_sections(bytes)?;
+        Self::decode_with(bytes, registry, |_| {})
+    }
+
+    /// Like `decode`, after `transform` has changed the items of the lists.
+    pub(super) fn decode_with(
+        bytes: &[u8],
+        registry: Option<&Arc<Registry>>,
+        transform: impl FnOnce(&mut ListContents),
+    ) -> Result<Self, EncodingError> {
+        let mut sections = read_sections(bytes)?;
+        transform(&mut sections.lists);
         let registry = sections.restore_registry(registry)?;
         sections.head.assemble_state(sections.lists, registry)
     }

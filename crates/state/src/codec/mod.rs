@@ -6,6 +6,7 @@
 
 mod compact;
 mod consistency;
+mod difference;
 mod pieces;
 pub mod sections;
 

@@ -18,6 +18,7 @@ use cassowary_types::{
 };
 use ssz::BYTES_PER_LENGTH_OFFSET;
 
+use super::root_index::RootKind;
 use super::snapshot::{Shared, Snapshot, check_payload_request, decode_checked};
 use super::{HistoryCoverage, HistoryError, MAX_RECORD_RANGE_SLOTS};
 use crate::{PayloadReader, PayloadStore, StorageError};
@@ -83,10 +84,15 @@ impl HistoryReader {
     pub fn search_block_slot(&self, root: Root) -> Result<Slot, HistoryError> {
         self.find_block_slot(root).or_else(|error| match error {
             HistoryError::NotFound(_) | HistoryError::NotYetVerified => {
-                self.0.get_snapshot().search_old_blocks(root)?.ok_or(error)
+                self.0.get_snapshot().search_root(RootKind::Block, root)?.ok_or(error)
             }
             error => Err(error),
         })
+    }
+
+    /// Like `search_block_slot`, for the root of a block's post-state.
+    pub fn search_state_slot(&self, root: Root) -> Result<Option<Slot>, HistoryError> {
+        self.0.get_snapshot().search_root(RootKind::State, root)
     }
 
     /// Returns the slot of a finalized checkpoint block, or of a block of the last 8,192 slots.
