@@ -8,6 +8,7 @@ use std::time::Duration;
 use cassowary_network::limits::CHECKPOINT_LEASE_DURATION;
 use cassowary_network::peers::*;
 use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::share::{Share, ShareRecord};
 use cassowary_types::{Decode, Encode, Root, Timestamp};
 
 use crate::Input;
@@ -33,6 +34,8 @@ fn draw_peer(input: &mut Input) -> PeerId {
     PeerId(Root::repeat_byte(input.draw_index(16) as u8))
 }
 
+const SHARES: [Share; 3] = [Share::NONE, Share::MIN_DEFAULT, Share::ALL];
+
 fn draw_address(input: &mut Input, ips: &[&str]) -> SocketAddr {
     SocketAddr::new(input.choose(ips).parse::<IpAddr>().unwrap(), 1 + input.draw_index(8) as u16)
 }
@@ -42,12 +45,20 @@ fn draw_record(input: &mut Input, peer: PeerId) -> PeerRecord {
         PeerRecord::new(peer, (0..input.draw_index(3)).map(|_| draw_address(input, &IPS)));
     record.subnets = input.draw::<u8>().into();
     record.set_history(*input.choose(&[HistoryCoverage::Recent, HistoryCoverage::Complete]));
+    let share = ShareRecord { share: *input.choose(&SHARES), ..Default::default() };
+    let share_bytes = input.edit_rarely(&share.as_ssz_bytes());
+    record.share = Decode::from_ssz_bytes(&share_bytes).unwrap_or_default();
     record
 }
 
 /// Returns `message`, or rarely what an edit of its encoding decodes to.
-fn edit_message<Message: Decode + Encode>(input: &mut Input, message: Message) -> Message {
-    Message::from_ssz_bytes(&input.edit_rarely(&message.as_ssz_bytes())).unwrap_or(message)
+fn edit_message<Message: PeerMessage>(input: &mut Input, message: Message) -> Message {
+    let bytes = input.edit_rarely(&(&message, message.create_extension()).as_ssz_bytes());
+    let Ok((mut edited, extension)) = <(Message, ShareExtension)>::from_ssz_bytes(&bytes) else {
+        return message;
+    };
+    edited.apply_extension(extension);
+    edited
 }
 
 fn draw_hello(input: &mut Input, peer: PeerId) -> Hello {
@@ -59,6 +70,8 @@ fn draw_hello(input: &mut Input, peer: PeerId) -> Hello {
         needed_subnets: input.draw::<u8>().into(),
         needs_history: input.draw(),
         needs_near_peers: input.draw(),
+        needed_segment: input.draw::<bool>().then(|| input.draw()),
+        is_transfer: input.draw_rare(),
     };
     edit_message(input, hello)
 }
@@ -67,6 +80,7 @@ fn draw_reply(input: &mut Input, peer: PeerId) -> HelloReply {
     let mut reply = HelloReply {
         record: draw_record(input, peer),
         is_accepted: !input.draw_rare(),
+        is_transfer: input.draw(),
         ..HelloReply::default()
     };
     for _ in 0..input.draw_index(4) {
@@ -103,7 +117,8 @@ pub fn check_exchange(input: &mut Input) {
     let mut connection_times = BTreeMap::new();
     for _ in 0..MAX_STEP_COUNT {
         let peer = draw_peer(input);
-        match input.draw_index(8) {
+        match input.draw_index(9) {
+            8 => manager.find_holders(input.draw(), input.draw(), now),
             1 | 2 => {
                 let (remote_address, round_trip) = (draw_address(input, &IPS[..6]), Duration::ZERO);
                 let handshake = Handshake { peer, remote_address, round_trip };

@@ -27,8 +27,8 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(6);
 pub const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(24);
 /// A handshake that has had an answer is repeated five times a slot, but no more often than this.
 pub const MIN_HANDSHAKE_REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// With the longest schedule and its `SignedRules`.
-pub const MAX_HELLO_BYTES: usize = 10 * KIB;
+/// With the longest schedule, its `SignedRules`, and a share for each hint.
+pub const MAX_HELLO_BYTES: usize = 12 * KIB;
 pub const MAX_SIGNED_RULES_BYTES: usize = KIB;
 /// Each socket asks for it in each direction. Linux grants at most `net.core.rmem_max` and `wmem_max`.
 pub const SOCKET_BUFFER_BYTES: usize = 4 * MIB;

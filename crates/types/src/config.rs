@@ -137,7 +137,7 @@ impl NetworkConfig {
 
     /// Writes and syncs a network file, and the schedule beside it unless that is empty.
     pub fn save(&self, path: &Path) -> std::io::Result<()> {
-        if !self.schedule.get_upgrades().is_empty() {
+        if self.schedule != Schedule::default() {
             write_synced_file(&path.with_file_name(SCHEDULE_FILE), &self.schedule.to_string())?;
         }
         write_synced_file(path, &toml::to_string(self).map_err(std::io::Error::other)?)

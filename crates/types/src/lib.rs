@@ -37,6 +37,7 @@ mod rules;
 mod rules_summary;
 mod schedule;
 mod seal;
+pub mod share;
 mod signature;
 mod transfer_account;
 mod vote;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use crate::constants::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES};
 pub use crate::peer_id::{ParsePeerIdError, PeerId};
+use crate::share::ShareRecord;
 pub use crate::transfer_account::TransferAccount;
 use crate::{Epoch, Slot};
 
@@ -221,6 +222,13 @@ pub enum NetworkCommand {
     /// Connects to a few more peers, preferring those that advertise history, and replaces
     /// unprotected peers if the peer table is full. Repeat it for as long as peers are needed.
     FindHistoryPeers,
+    /// Dials a few more nodes that keep the block and the payload of `slot`. Repeat it for as long as they are
+    /// needed. The history channel gets connections that only it sees, and that close when they are idle.
+    FindHolders {
+        slot: Slot,
+    },
+    /// Sets the share in this node's peer record, which `FindHolders` searches by.
+    AdvertiseShare(ShareRecord),
     /// Sets the coverage in this node's peer record, which `FindHistoryPeers` searches by.
     AdvertiseHistory(HistoryCoverage),
     /// This node has verified history from the peer, and recommends it to others that search.
@@ -256,6 +264,13 @@ pub const RESPONSE_PROGRESS_BYTES: usize = 64 * 1024;
 pub enum NetworkEvent {
     PeerConnected(PeerId),
     PeerDisconnected(PeerId),
+    /// The history channel gets the share in the record of a connected peer, and each change of it.
+    PeerShare {
+        peer: PeerId,
+        record: ShareRecord,
+        /// Whether the record has an address that other nodes can dial.
+        is_listening: bool,
+    },
     Gossip {
         id: MessageId,
         peer: PeerId,

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::constants::{MAX_PERIOD_COUNT, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
 use crate::hash::{hash_pair, hash_parts};
 use crate::{
-    Epoch, Gwei, LATEST_CHAIN_VERSION, ParameterError, Parameters, PublicKey, Root, Rules,
+    Epoch, Gwei, LATEST_CHAIN_VERSION, ParameterError, Parameters, PublicKey, Root, Rules, Slot,
+    get_start_slot,
 };
 
 /// The schedule's file, which is looked up beside the network file.
@@ -143,12 +144,15 @@ pub struct UpgradeId {
 pub struct Schedule {
     upgrades: Arc<[Upgrade]>,
     ids: Arc<[UpgradeId]>,
+    /// It is no rule of the chain, so no digest covers it.
+    first_archived_payload_slot: Option<Slot>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ScheduleFile {
-    #[serde(default, rename = "upgrade")]
+    first_archived_payload_slot: Option<Slot>,
+    #[serde(default, rename = "upgrade", skip_serializing_if = "Vec::is_empty")]
     upgrades: Vec<Upgrade>,
 }
 
@@ -168,7 +172,23 @@ impl Schedule {
             id = UpgradeId { epoch: upgrade.epoch, digest };
             ids.push(id);
         }
-        Ok(Self { upgrades: upgrades.into(), ids: ids.into() })
+        Ok(Self { upgrades: upgrades.into(), ids: ids.into(), first_archived_payload_slot: None })
+    }
+
+    pub fn with_first_archived_payload_slot(self, slot: Slot) -> Self {
+        Self { first_archived_payload_slot: Some(slot), ..self }
+    }
+
+    pub fn add_upgrade(&self, upgrade: Upgrade) -> Result<Self, ScheduleError> {
+        let schedule = Self::new([&self.upgrades[..], &[upgrade]].concat())?;
+        Ok(Self { first_archived_payload_slot: self.first_archived_payload_slot, ..schedule })
+    }
+
+    /// Returns the first slot whose payload belongs to a share, on a chain that has reached `rules`. By default that
+    /// is the first slot of version 2, since validators of release 0.5.3 keep no share.
+    pub fn get_first_archived_payload_slot(&self, rules: &Rules) -> Option<Slot> {
+        let ledger_slot = rules.has_ledger().then(|| get_start_slot(rules.ledger_epoch));
+        self.first_archived_payload_slot.or(ledger_slot)
     }
 
     pub fn get_upgrades(&self) -> &[Upgrade] {
@@ -223,15 +243,22 @@ impl Schedule {
 /// Writes the text of `SCHEDULE_FILE`.
 impl std::fmt::Display for Schedule {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let file = ScheduleFile { upgrades: self.upgrades.to_vec() };
+        let file = ScheduleFile {
+            first_archived_payload_slot: self.first_archived_payload_slot,
+            upgrades: self.upgrades.to_vec(),
+        };
         formatter.write_str(&toml::to_string(&file).or(Err(std::fmt::Error))?)
     }
 }
 
 impl<'de> Deserialize<'de> for Schedule {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::new(ScheduleFile::deserialize(deserializer)?.upgrades)
-            .map_err(serde::de::Error::custom)
+        let ScheduleFile { first_archived_payload_slot, upgrades } =
+            ScheduleFile::deserialize(deserializer)?;
+        Ok(Self {
+            first_archived_payload_slot,
+            ..Self::new(upgrades).map_err(serde::de::Error::custom)?
+        })
     }
 }
 
@@ -245,6 +272,18 @@ mod tests {
 
     fn parse_schedule(text: &str) -> Schedule {
         toml::from_str(text).unwrap()
+    }
+
+    #[test]
+    fn first_archived_payload_slot_is_named_or_starts_version_2() {
+        let (schedule, rules) = (parse_schedule(TEXT), Rules::VERSION_1);
+        assert_eq!(schedule.get_first_archived_payload_slot(&rules), None);
+        let upgraded_rules = schedule.advance_rules(rules, 800);
+        assert_eq!(schedule.get_first_archived_payload_slot(&upgraded_rules), Some(8192));
+        let named = parse_schedule(&format!("first_archived_payload_slot = 100\n{TEXT}"));
+        assert_eq!(named.get_ids(), schedule.get_ids());
+        let extended = parse_schedule(&named.add_upgrade(Upgrade::new(1024)).unwrap().to_string());
+        assert_eq!(extended.get_first_archived_payload_slot(&rules), Some(100));
     }
 
     #[test]

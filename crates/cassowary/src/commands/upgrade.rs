@@ -7,7 +7,7 @@ use cassowary_node::write_file_atomically;
 use cassowary_state::Anchor;
 use cassowary_types::{
     Allocation, Epoch, GENESIS_FILE, Gwei, NetworkConfig, ParameterChange, Parameters,
-    SCHEDULE_FILE, Schedule, Upgrade, get_epoch, get_start_slot, read_system_time,
+    SCHEDULE_FILE, Upgrade, get_epoch, get_start_slot, read_system_time,
 };
 
 #[derive(clap::Subcommand)]
@@ -110,8 +110,7 @@ fn schedule_upgrade(arguments: &ScheduleArguments) -> anyhow::Result<()> {
     let ledger_stake = (!rules.has_ledger()).then(|| genesis.state.compute_total_vote_weight());
     let clock = (config.genesis_time, config.slot_duration_ms);
     let upgrade = changes.create_upgrade(*epoch, ledger_stake, clock)?;
-    let upgrades = config.schedule.get_upgrades().iter().chain([&upgrade]);
-    config.schedule = Schedule::new(upgrades.cloned().collect())?;
+    config.schedule = config.schedule.add_upgrade(upgrade.clone())?;
     let current_epoch = get_epoch(config.get_slot_at(read_system_time()));
     if *epoch <= current_epoch {
         tracing::warn!(

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
+use cassowary_types::share::{ShareRecord, get_segment};
 use cassowary_types::{Root, Schedule, SignatureScheme, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -37,7 +38,7 @@ const HELLO_REPLY_FRAME: u8 = 1;
 const RELAY_FRAME: u8 = 2;
 const OWN_TOKEN_FRAME: u8 = 3;
 const REPLACED_TOKEN_FRAME: u8 = 4;
-/// From wire version 2 on, marks a hello or its reply that is followed by a `ScheduleClaim`.
+/// From wire version 2 on, marks a hello or its reply that is followed by a `ScheduleClaim` and a `ShareExtension`.
 const CLAIM_FLAG: u8 = 0x80;
 /// Datagrams with shorter gaps are handled together.
 const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(2);
@@ -108,6 +109,10 @@ impl CoreConfig {
 /// An admitted peer.
 struct Peer {
     connection: ConnectionId,
+    /// The connection only carries requests for history, and only the history channel knows of it.
+    is_transfer: bool,
+    /// That of the last `NetworkEvent::PeerShare`.
+    reported_share: ShareRecord,
     /// Messages in the current `GOSSIP_RATE_INTERVAL`.
     message_count: usize,
     /// `Transport::count_received_frames` at the last tick.
@@ -239,6 +244,10 @@ impl NetworkCore {
                 self.report_peer(peer, offense, &reason);
             }
             NetworkCommand::FindHistoryPeers => self.manager.find_history_peers(now),
+            NetworkCommand::FindHolders { slot } => {
+                self.manager.find_holders(get_segment(slot), channel == ChannelId::History, now)
+            }
+            NetworkCommand::AdvertiseShare(share) => self.manager.advertise_share(share),
             NetworkCommand::AdvertiseHistory(coverage) => self.manager.advertise_history(coverage),
             NetworkCommand::ReportHistorySource(peer) => self.manager.record_history_source(peer),
             NetworkCommand::ProtectPeer { peer, is_protected } => {
@@ -302,7 +311,7 @@ impl NetworkCore {
     fn handle_frame(&mut self, connection: ConnectionId, frame: Record) {
         match (frame.kind & !CLAIM_FLAG, self.get_admitted_peer(connection)) {
             // The peer manager has dropped the peer, whose streams may hold megabytes of further frames.
-            (_, Some(peer)) if !self.manager.is_connected(peer) => self.remove_peer(peer),
+            (_, Some(peer)) if !self.manager.has_connection(peer) => self.remove_peer(peer),
             (HELLO_FRAME, _) => self.handle_hello(connection, &frame),
             (HELLO_REPLY_FRAME, _) => self.handle_hello_reply(connection, &frame),
             (RELAY_FRAME, Some(peer)) => self.handle_relay_frame(peer, frame.body),

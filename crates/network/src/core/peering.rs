@@ -14,7 +14,8 @@ use crate::Direction;
 use crate::channel::ChannelId;
 use crate::limits::*;
 use crate::peers::{
-    DialFailure, DialTarget, Handshake, Hello, HelloReply, Observation, PeerAction,
+    DialFailure, DialTarget, Handshake, Hello, HelloReply, Observation, PeerAction, PeerMessage,
+    ShareExtension,
 };
 use crate::quic::{CloseCause, ConnectionId, PathState, Queue, Record, Urgency};
 
@@ -58,13 +59,13 @@ impl NetworkCore {
                     self.transport.send_ping(state.connection);
                 }
                 // The peer may have been admitted again since the action was queued.
-                PeerAction::Disconnect(peer) if self.manager.is_connected(peer) => {}
+                PeerAction::Disconnect(peer) if self.manager.has_connection(peer) => {}
                 PeerAction::Disconnect(peer) => self.remove_peer(peer),
                 PeerAction::Exchange { peer, hello } => {
                     let Some(state) = self.peers.get_mut(&peer) else { continue };
                     state.exchange_count = state.exchange_count.saturating_add(1);
                     let connection = state.connection;
-                    self.send_peer_frame(connection, HELLO_FRAME, &hello);
+                    self.send_message(connection, HELLO_FRAME, &hello, ScheduleClaim::default());
                 }
             }
         }
@@ -112,24 +113,25 @@ impl NetworkCore {
         self.transport.send_frame(connection, Queue::Urgent, Urgency::Urgent, record);
     }
 
-    /// Sends a hello or its reply, with this node's `ScheduleClaim` unless that is the default.
-    fn send_handshake_frame(
+    /// Sends a hello or its reply. `claim` and the extension follow it unless both are the default.
+    fn send_message(
         &mut self,
         connection: ConnectionId,
-        path: &PathState,
         kind: u8,
-        message: impl Encode,
+        message: &impl PeerMessage,
+        claim: ScheduleClaim,
     ) {
-        let claim = self.schedules.create_claim();
-        match path.wire_version >= 2 && claim != ScheduleClaim::default() {
-            true => self.send_peer_frame(connection, kind | CLAIM_FLAG, &(message, claim)),
-            false => self.send_peer_frame(connection, kind, &message),
+        let Some(path) = self.transport.get_path_state(connection) else { return };
+        let suffix = (claim, message.create_extension());
+        match path.wire_version >= 2 && suffix != Default::default() {
+            true => self.send_peer_frame(connection, kind | CLAIM_FLAG, &(message, suffix)),
+            false => self.send_peer_frame(connection, kind, message),
         }
     }
 
     /// Closes the connection if the frame is malformed.
     #[deny(clippy::arithmetic_side_effects, clippy::indexing_slicing)]
-    fn decode_peer_frame<Message: Decode>(
+    fn decode_peer_frame<Message: PeerMessage>(
         &mut self,
         connection: ConnectionId,
         Record { kind, body }: &Record,
@@ -137,13 +139,16 @@ impl NetworkCore {
         let path = self.transport.get_path_state(connection)?;
         let frame = match kind & CLAIM_FLAG != 0 {
             _ if body.len() > MAX_HELLO_BYTES => None,
-            true => <(Message, ScheduleClaim)>::from_ssz_bytes(body).ok(),
-            false => Message::from_ssz_bytes(body).ok().zip(Some(ScheduleClaim::default())),
+            true => <(Message, (ScheduleClaim, ShareExtension))>::from_ssz_bytes(body).ok(),
+            false => Message::from_ssz_bytes(body).ok().zip(Some(Default::default())),
         };
-        let Some((message, claim)) = frame.filter(|(_, claim)| claim.is_within_limits()) else {
+        let Some((mut message, (claim, extension))) =
+            frame.filter(|(_, (claim, _))| claim.is_within_limits())
+        else {
             self.transport.close_connection(connection, CloseCause::ProtocolError);
             return None;
         };
+        message.apply_extension(extension);
         Some((message, claim, path))
     }
 
@@ -169,7 +174,7 @@ impl NetworkCore {
         match self.manager.create_dial_hello(target, create_handshake(peer, &path), self.now) {
             Some(hello) => {
                 self.phases.insert(connection, Phase::AwaitingReply { target, peer });
-                self.send_handshake_frame(connection, &path, HELLO_FRAME, hello);
+                self.send_message(connection, HELLO_FRAME, &hello, self.schedules.create_claim());
             }
             None if peer == self.process.peer => {
                 let is_pinned = self.manager.is_pinned(target);
@@ -199,7 +204,12 @@ impl NetworkCore {
                 self.charge_messages(peer, EXCHANGE_MESSAGE_COST);
                 if self.manager.is_connected(peer) {
                     let reply = self.manager.handle_exchange(peer, &hello, self.now);
-                    self.send_peer_frame(connection, HELLO_REPLY_FRAME, &reply);
+                    self.send_message(
+                        connection,
+                        HELLO_REPLY_FRAME,
+                        &reply,
+                        ScheduleClaim::default(),
+                    );
                 }
             }
             Some(Phase::AwaitingHello(peer)) if self.can_queue_peer_events() => {
@@ -210,7 +220,12 @@ impl NetworkCore {
                     &hello,
                     self.now,
                 );
-                self.send_handshake_frame(connection, &path, HELLO_REPLY_FRAME, &reply);
+                self.send_message(
+                    connection,
+                    HELLO_REPLY_FRAME,
+                    &reply,
+                    self.schedules.create_claim(),
+                );
                 if reply.is_accepted {
                     self.add_peer(peer, connection, Direction::Inbound);
                 }
@@ -255,8 +270,11 @@ impl NetworkCore {
         self.remove_peer(peer);
         tracing::debug!(%peer, address = %path.remote_address, ?direction, "peer connected");
         self.phases.insert(connection, Phase::Admitted(peer));
+        let is_transfer = !self.manager.is_connected(peer);
         let state = Peer {
             connection,
+            is_transfer,
+            reported_share: Default::default(),
             message_count: 0,
             received_frame_count: 0,
             exchange_count: 0,
@@ -264,10 +282,14 @@ impl NetworkCore {
             token: replaced_token.clone(),
         };
         self.peers.insert(peer, state);
-        self.stop_counting_missed_blocks(peer);
         self.transport.admit_connection(connection);
+        self.broadcast_event(&NetworkEvent::PeerConnected(peer), is_transfer);
+        self.report_share(peer);
+        if is_transfer {
+            return;
+        }
+        self.stop_counting_missed_blocks(peer);
         self.send_tokens(connection, replaced_token.as_ref());
-        self.broadcast_event(&NetworkEvent::PeerConnected(peer));
 
         // A redial of a peer that dialled first must not make it a random provider.
         let direction = if self.manager.is_selected(peer) { direction } else { Direction::Inbound };
@@ -277,13 +299,13 @@ impl NetworkCore {
     }
 
     pub(super) fn remove_peer(&mut self, peer: PeerId) {
-        if let Some(Peer { connection, .. }) = self.peers.remove(&peer) {
+        if let Some(Peer { connection, is_transfer, .. }) = self.peers.remove(&peer) {
             self.discard_connection(connection);
             self.end_inbound_streams(connection);
             if let Some(failures) = self.relay.remove_peer(peer) {
                 self.manager.store_relay_failures(peer, failures);
             }
-            self.broadcast_event(&NetworkEvent::PeerDisconnected(peer));
+            self.broadcast_event(&NetworkEvent::PeerDisconnected(peer), is_transfer);
         }
     }
 
@@ -308,8 +330,25 @@ impl NetworkCore {
         }
     }
 
-    fn broadcast_event(&mut self, event: &NetworkEvent) {
-        ChannelId::ALL.into_iter().for_each(|channel| self.push_event(channel, event.clone()));
+    fn broadcast_event(&mut self, event: &NetworkEvent, is_transfer: bool) {
+        let channels =
+            ChannelId::ALL.into_iter().filter(|it| !is_transfer || *it == ChannelId::History);
+        channels.for_each(|channel| self.push_event(channel, event.clone()));
+    }
+
+    /// Tells the history channel if the share in the record of `peer` has changed.
+    fn report_share(&mut self, peer: PeerId) {
+        if self.can_queue_peer_events()
+            && let Some(record) = self.manager.get_connected_record(peer)
+            && let Some(state) = self.peers.get_mut(&peer)
+            && std::mem::replace(&mut state.reported_share, record.share) != record.share
+        {
+            let (record, is_listening) = (record.share, record.get_address().is_some());
+            self.push_event(
+                ChannelId::History,
+                NetworkEvent::PeerShare { peer, record, is_listening },
+            );
+        }
     }
 
     /// Counts messages against the peer's rate limit.
@@ -332,6 +371,9 @@ impl NetworkCore {
             self.manager.set_provider(peer, is_provider);
             self.manager.set_child(peer, is_child);
         }
+        Vec::from_iter(self.peers.keys().copied())
+            .into_iter()
+            .for_each(|peer| self.report_share(peer));
         let (mut excess_delays, mut host_delays, mut overdue_count) = (Vec::new(), Vec::new(), 0);
         for (&peer, state) in &mut self.peers {
             let Some(path) = self.transport.get_path_state(state.connection) else { continue };
@@ -350,6 +392,9 @@ impl NetworkCore {
             }
             if is_interval_over {
                 state.message_count = 0;
+            }
+            if state.is_transfer {
+                continue;
             }
             self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, now));
             self.relay.set_round_trip(peer, path.min_round_trip);

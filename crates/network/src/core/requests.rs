@@ -110,6 +110,7 @@ impl Requests {
 impl NetworkCore {
     pub(super) fn send_request(&mut self, channel: ChannelId, request: OutboundRequest) {
         let OutboundRequest { id, peer, service, body, max_response_bytes, timeout } = request;
+        self.manager.record_transfer_activity(peer, self.now);
         let count = &mut self.requests.outbound_counts[channel as usize];
         let error = match self.peers.get(&peer) {
             _ if body.len() > MAX_REQUEST_BYTES => Refusal::InvalidRequest.into(),
@@ -201,6 +202,7 @@ impl NetworkCore {
         peer: PeerId,
         outcome: Option<Observation>,
     ) {
+        self.manager.record_transfer_activity(peer, self.now);
         match (outcome, channel) {
             (Some(it), ChannelId::Live) => self.manager.record_observation(peer, it, self.now),
             (Some(it), ChannelId::History) => {
@@ -225,6 +227,10 @@ impl NetworkCore {
         let Some(&(service, channel, queue)) = SERVICES.get(usize::from(kind)) else {
             return self.refuse_request(stream, Refusal::InvalidRequest);
         };
+        if channel == ChannelId::Live && self.peers.get(&peer).is_some_and(|it| it.is_transfer) {
+            return self.refuse_request(stream, Refusal::Unavailable);
+        }
+        self.manager.record_transfer_activity(peer, self.now);
         // A peer sends its next requests before it acknowledges the last responses.
         let unanswered = self.requests.inbound.values().filter(|it| it.transfer.is_none());
         let peer_count = unanswered.filter(|it| (it.peer, it.channel) == (peer, channel)).count();

@@ -66,6 +66,13 @@ impl PeerManager {
         }
         self.store_round_trip(handshake);
         let record = self.store_own_record(peer, remote_address, hello.record, now);
+        if hello.is_transfer && !self.is_connected(peer) {
+            let is_accepted =
+                !hello.is_query && self.admit_transfer(record, Direction::Inbound, now);
+            self.limit_known_peers();
+            let reply = self.create_reply(peer, remote_address, hello, is_accepted);
+            return HelloReply { is_transfer: true, ..reply };
+        }
         let is_repair = self.lost_peers.get(peer).is_some()
             || (hello.is_reconnecting && self.is_connected(peer));
         let is_complete = self.record.get_history() == HistoryCoverage::Complete;
@@ -178,7 +185,9 @@ impl PeerManager {
             is_provider: false,
             is_child: false,
             sent_record,
+            next_holder_query_at: now,
         };
+        self.transfers.remove(&peer);
         self.connections.insert(peer, connection);
         self.known_peers.get_or_insert(peer).backoff.reset();
         self.evict_excess_peers(now);

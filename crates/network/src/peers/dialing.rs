@@ -8,6 +8,7 @@ use cassowary_types::p2p::PeerId;
 use metrics::counter;
 
 use super::admission::{Admission, Purpose};
+use super::holders::HolderQuery;
 use super::limits::*;
 use super::search::Need;
 use super::{Handshake, Hello, HelloReply, PeerAction, PeerManager};
@@ -42,6 +43,7 @@ pub(super) struct Dial {
     pub need: Option<Need>,
     /// The target is a lost peer or an unreachable boot node.
     pub is_repair: bool,
+    pub holder_query: Option<HolderQuery>,
     started_at: Timestamp,
     /// The proven identity, and the hello that it was sent.
     sent_hello: Option<(PeerId, Hello)>,
@@ -58,7 +60,7 @@ impl PeerManager {
     ) {
         self.dials.entry(target.address).or_insert_with(|| {
             self.actions.push_back(PeerAction::Dial(target));
-            Dial { target, need, is_repair, started_at: now, sent_hello: None }
+            Dial { target, need, is_repair, holder_query: None, started_at: now, sent_hello: None }
         });
     }
 
@@ -100,6 +102,10 @@ impl PeerManager {
             || (dial.need == Some(Need::Near)
                 && (handshake.round_trip > MAX_NEAR_ROUND_TRIP || !hello.needs_near_peers));
         hello.is_reconnecting = dial.is_repair || self.lost_peers.get(peer).is_some();
+        if let Some(HolderQuery { segment, is_transfer }) = dial.holder_query {
+            (hello.needed_segment, hello.is_transfer, hello.needs_history) =
+                (Some(segment), is_transfer, true);
+        }
         self.dials.get_mut(&target.address)?.sent_hello = Some((peer, hello.clone()));
         Some(hello)
     }
@@ -119,6 +125,14 @@ impl PeerManager {
         };
         self.store_round_trip(handshake);
         let record = self.store_reply(peer, handshake.remote_address, reply, now);
+        if hello.is_transfer && reply.is_transfer {
+            let is_admitted = reply.is_accepted
+                && !hello.is_query
+                && self.admit_transfer(record, Direction::Outbound, now);
+            self.limit_known_peers();
+            self.continue_holder_searches(now);
+            return is_admitted;
+        }
         if matches!(need, Some(Need::BootNode | Need::Random)) {
             self.store_observed_ip(reply, target.address);
         }
@@ -126,7 +140,11 @@ impl PeerManager {
         let purposes = [
             (Purpose::Repair, hello.is_reconnecting),
             (Purpose::Subnet, record.subnets & needed_subnets != 0),
-            (Purpose::History, record.has_history() && self.search.needs_history(now)),
+            (
+                Purpose::History,
+                record.has_history()
+                    && (self.search.needs_history(now) || hello.needed_segment.is_some()),
+            ),
         ];
         let admission = Admission {
             record,

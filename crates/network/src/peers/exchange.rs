@@ -57,6 +57,8 @@ impl PeerManager {
             needed_subnets: self.get_subnets_below(SUBNET_PEER_COUNT),
             needs_history: self.search.needs_history(now),
             needs_near_peers: self.count_missing(Need::Near, now) > 0,
+            needed_segment: None,
+            is_transfer: false,
         }
     }
 
@@ -90,6 +92,7 @@ impl PeerManager {
             if !reply.hints.is_empty() {
                 self.limit_known_peers();
                 self.dial_candidates(now);
+                self.continue_holder_searches(now);
             }
         }
     }
@@ -106,7 +109,8 @@ impl PeerManager {
             false => Vec::new(),
         };
         let observed_ip = encode_ip(remote_address.ip());
-        HelloReply { record: self.create_record(remote_address), is_accepted, observed_ip, hints }
+        let record = self.create_record(remote_address);
+        HelloReply { record, is_accepted, observed_ip, hints, is_transfer: false }
     }
 
     /// Stores and returns the record that `peer` sent about itself.

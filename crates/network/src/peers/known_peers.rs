@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use cassowary_types::p2p::{HistoryCoverage, PeerId, TransferAccount};
+use cassowary_types::share::Share;
 use cassowary_types::{Backoff, Timestamp};
 use indexmap::IndexMap;
 use rand::{Rng, RngExt};
@@ -45,6 +46,8 @@ pub(super) struct Peer {
     pub is_history_source: bool,
     /// This node has. Only then does it recommend the peer.
     pub is_verified_source: bool,
+    /// The dials of this node as a holder since it last delivered history.
+    pub undelivered_dial_count: u8,
     /// Delays the next dial after a failure or a refusal.
     pub backoff: Backoff,
     /// The last dial got no reply.
@@ -129,7 +132,7 @@ impl KnownPeers {
     }
 
     /// Stores `hint` from `source`. It replaces a known address only if that has failed; otherwise
-    /// it adds the subnets and history that the node may have gained since.
+    /// it adds the subnets, history and share that the node may have gained since.
     pub fn insert_hint(&mut self, hint: Hint, source: Host, now: Timestamp) -> &mut Peer {
         let peer = self.get_or_insert(hint.record.get_peer());
         let is_moved = !peer.record.iter_addresses().eq(hint.record.iter_addresses());
@@ -139,6 +142,12 @@ impl KnownPeers {
             (peer.is_first_hand, peer.has_failed) = (false, false);
         } else {
             peer.record.subnets |= hint.record.subnets;
+            let (stored, hinted) = (peer.record.share, hint.record.share);
+            let is_raised = hinted.share > stored.share
+                && (hinted.seed == stored.seed || stored.share == Share::NONE);
+            if is_raised || !peer.is_first_hand && hinted.share > Share::NONE {
+                peer.record.share = hinted;
+            }
             if !peer.record.has_history() {
                 peer.record.set_history(hint.record.get_history());
             }
@@ -184,7 +193,7 @@ impl KnownPeers {
         }
     }
 
-    /// Samples the hints that answer `hello`: a few of this node's history sources, a quarter for
+    /// Samples the hints that answer `hello`: holders of its segment, a few history sources, a quarter for
     /// each other need, and the rest from all nodes. Each part prefers distinct hosts.
     pub fn sample_hints(&self, asker: PeerId, hello: &Hello, random: &mut impl Rng) -> Vec<Hint> {
         let mut indices = Vec::new();
@@ -213,10 +222,17 @@ impl KnownPeers {
             indices.extend(spare_indices.into_iter().take(end - indices.len()));
         };
         let quarter = MAX_RECORDS_PER_REPLY / 4;
+        if let Some(segment) = hello.needed_segment {
+            let is_holder = |peer: &Peer| peer.record.share.contains(segment);
+            add_sample(MAX_SOURCES_PER_REPLY / 2, &|it| it.is_verified_source && is_holder(it));
+            // Identities that claim large shares match every query, and must not fill the reply.
+            add_sample(quarter, &|it| it.record.share.share <= Share::MIN_DEFAULT && is_holder(it));
+            add_sample(quarter, &is_holder);
+        }
         if hello.needed_subnets != 0 {
             add_sample(quarter, &|peer| peer.record.subnets & hello.needed_subnets != 0);
         }
-        if hello.needs_history {
+        if hello.needs_history && !hello.is_transfer {
             for coverage in [HistoryCoverage::Complete, HistoryCoverage::Partial] {
                 let is_match = |peer: &Peer| peer.record.get_history() == coverage;
                 add_sample(MAX_SOURCES_PER_REPLY / 2, &|it| it.is_verified_source && is_match(it));

@@ -54,6 +54,26 @@ pub const MAX_ADDRESSES_PER_NAME: usize = 16;
 pub const MAX_QUERY_INTERVAL_SLOTS: u32 = 128;
 pub const MIN_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 
+// Holders of segments
+
+/// Holders that one `FindHolders` dials.
+pub const HOLDER_DIAL_COUNT: usize = 3;
+/// Concurrent dials of all searches for holders.
+pub const MAX_HOLDER_DIALS: usize = 32;
+pub const MAX_HOLDER_SEARCHES: usize = 16;
+/// The time for which a search dials the nodes of new hints.
+pub const HOLDER_SEARCH_DURATION: Duration = Duration::from_secs(2);
+/// A search that knows fewer untried holders asks `HOLDER_QUERY_PEER_COUNT` peers for hints.
+pub const MIN_KNOWN_HOLDERS: usize = 2 * HOLDER_DIAL_COUNT;
+pub const HOLDER_QUERY_PEER_COUNT: usize = 3;
+/// The least time between two searches for one segment, and between two queries of one peer. The latter stays far
+/// below the rate of exchanges at which a peer disconnects.
+pub const HOLDER_QUERY_INTERVAL: Duration = Duration::from_millis(100);
+pub const MAX_TRANSFERS_PER_DIRECTION: usize = 32;
+/// The time for which a listener keeps a transfer connection although others wait.
+pub const MIN_TRANSFER_DURATION: Duration = Duration::from_secs(2);
+pub const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
 // Known peers
 
 pub const MAX_KNOWN_PEERS: usize = 8192;

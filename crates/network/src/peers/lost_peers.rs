@@ -146,6 +146,7 @@ impl PeerManager {
     }
 
     fn lose_peer(&mut self, peer: PeerId, is_timed_out: bool, now: Timestamp) {
+        self.transfers.remove(&peer);
         let cause = if is_timed_out { "idle_timeout" } else { "closed" };
         let Some(connection) = self.remove_connection(peer, cause, now) else { return };
         self.lost_peers.insert(LostPeer::new(&connection, is_timed_out));

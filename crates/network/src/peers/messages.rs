@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use cassowary_types::Root;
 use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::share::{Segment, ShareRecord};
 use ssz_derive::{Decode, Encode};
 
 /// What a node says about itself, and what others pass on about it. Records are unsigned hints:
@@ -20,6 +21,9 @@ pub struct PeerRecord {
     /// Bit `i` is set if the node subscribes to vote subnet `i`.
     pub subnets: u64,
     history: u8,
+    /// It travels in a `ShareExtension`.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub share: ShareRecord,
 }
 
 impl PeerRecord {
@@ -123,6 +127,12 @@ pub struct Hello {
     pub needed_subnets: u64,
     pub needs_history: bool,
     pub needs_near_peers: bool,
+    /// The hints should be holders of this segment. It and `is_transfer` travel in a `ShareExtension`.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub needed_segment: Option<Segment>,
+    /// The dialer asks for a connection that only carries requests for history.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub is_transfer: bool,
 }
 
 impl Hello {
@@ -140,6 +150,57 @@ pub struct HelloReply {
     /// The IP address from which the hello came. IPv4 has its mapped form.
     pub observed_ip: [u8; 16],
     pub hints: Vec<Hint>,
+    /// The accepted connection only carries requests for history.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub is_transfer: bool,
+}
+
+/// The fields of a message that release 0.5.3 cannot decode. They follow the message from wire version 2 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct ShareExtension {
+    /// Of the sender's record, and then of each hint. Missing ones are the default.
+    shares: Vec<ShareRecord>,
+    needed_segment: Option<Segment>,
+    is_transfer: bool,
+}
+
+/// A hello or its reply.
+pub trait PeerMessage: ssz::Encode + ssz::Decode {
+    fn create_extension(&self) -> ShareExtension;
+    fn apply_extension(&mut self, extension: ShareExtension);
+}
+
+fn list_shares(records: impl Iterator<Item = PeerRecord>) -> Vec<ShareRecord> {
+    let mut shares = Vec::from_iter(records.map(|record| record.share));
+    while shares.pop_if(|share| *share == ShareRecord::default()).is_some() {}
+    shares
+}
+
+impl PeerMessage for Hello {
+    fn create_extension(&self) -> ShareExtension {
+        let Self { record, needed_segment, is_transfer, .. } = *self;
+        ShareExtension { shares: list_shares([record].into_iter()), needed_segment, is_transfer }
+    }
+
+    fn apply_extension(&mut self, extension: ShareExtension) {
+        self.record.share = extension.shares.first().copied().unwrap_or_default();
+        (self.needed_segment, self.is_transfer) = (extension.needed_segment, extension.is_transfer);
+    }
+}
+
+impl PeerMessage for HelloReply {
+    fn create_extension(&self) -> ShareExtension {
+        let shares =
+            list_shares([self.record].into_iter().chain(self.hints.iter().map(|it| it.record)));
+        ShareExtension { shares, needed_segment: None, is_transfer: self.is_transfer }
+    }
+
+    fn apply_extension(&mut self, extension: ShareExtension) {
+        let records =
+            [&mut self.record].into_iter().chain(self.hints.iter_mut().map(|it| &mut it.record));
+        records.zip(extension.shares).for_each(|(record, share)| record.share = share);
+        self.is_transfer = extension.is_transfer;
+    }
 }
 
 pub(super) fn encode_ip(ip: IpAddr) -> [u8; 16] {

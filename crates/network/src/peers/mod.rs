@@ -15,6 +15,7 @@ mod admission;
 mod boot_nodes;
 mod dialing;
 mod exchange;
+mod holders;
 mod isolation;
 mod known_peers;
 pub(crate) mod limits;
@@ -23,6 +24,7 @@ mod messages;
 mod names;
 mod reputation;
 mod search;
+mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
@@ -38,16 +40,18 @@ use self::admission::Lease;
 use self::boot_nodes::BootNode;
 use self::dialing::Dial;
 pub use self::dialing::{DialFailure, DialTarget};
+use self::holders::HolderSearch;
 use self::isolation::Isolation;
 pub use self::isolation::IsolationCause;
 use self::known_peers::KnownPeers;
 use self::limits::*;
 use self::lost_peers::LostPeers;
 pub use self::lost_peers::StoredPeer;
-pub use self::messages::{Hello, HelloReply, Hint, PeerRecord};
+pub use self::messages::{Hello, HelloReply, Hint, PeerMessage, PeerRecord, ShareExtension};
 use self::names::Name;
 pub use self::reputation::Observation;
 use self::search::{Need, Search};
+use self::transfers::Transfer;
 use crate::{BanEntry, Direction, PeerAddress, PeerEntry, PeerTable};
 
 #[derive(Clone, Debug)]
@@ -115,6 +119,7 @@ struct Connection {
     is_child: bool,
     /// The local record that the peer has.
     sent_record: PeerRecord,
+    next_holder_query_at: Timestamp,
 }
 
 pub struct PeerManager {
@@ -125,11 +130,15 @@ pub struct PeerManager {
     random: Xoshiro256PlusPlus,
     known_peers: KnownPeers,
     connections: BTreeMap<PeerId, Connection>,
+    /// No peer is in both maps.
+    transfers: BTreeMap<PeerId, Transfer>,
     dials: BTreeMap<SocketAddr, Dial>,
     names: BTreeMap<String, Name>,
     boot_nodes: Vec<BootNode>,
     lost_peers: LostPeers,
     search: Search,
+    /// The oldest comes first.
+    holder_searches: Vec<HolderSearch>,
     /// In the order of their expiry.
     bans: VecDeque<BanEntry>,
     isolation: Isolation,
@@ -146,6 +155,8 @@ impl PeerManager {
             random: Xoshiro256PlusPlus::seed_from_u64(config.seed),
             known_peers: KnownPeers::default(),
             connections: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+            holder_searches: Vec::new(),
             dials: BTreeMap::new(),
             names: BTreeMap::new(),
             boot_nodes: Vec::new(),
@@ -180,6 +191,7 @@ impl PeerManager {
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.lift_bans(now);
         self.end_leases(now);
+        self.close_idle_transfers(now);
         if now >= self.next_slot_at {
             self.next_slot_at = now + self.config.slot_duration;
             self.decay_scores();
@@ -194,6 +206,7 @@ impl PeerManager {
         self.store_peers(now);
         self.warn_if_isolated(now);
         gauge!("cassowary_peers").set(self.connections.len() as f64);
+        gauge!("cassowary_transfer_connections").set(self.transfers.len() as f64);
         gauge!("cassowary_peers_lost").set(self.lost_peers.iter().count() as f64);
         gauge!("cassowary_peers_banned").set(self.bans.len() as f64);
         gauge!("cassowary_peer_addresses").set(self.known_peers.iter().len() as f64);
@@ -263,6 +276,7 @@ impl PeerManager {
         if let Some(state) = self.known_peers.get_mut(peer) {
             state.refused_until = state.refused_until.max(now + duration);
         }
+        self.close_transfer(peer);
         if self.remove_connection(peer, cause, now).is_some() {
             self.actions.push_back(PeerAction::Disconnect(peer));
         }
@@ -284,11 +298,15 @@ impl PeerManager {
     }
 
     fn limit_known_peers(&mut self) {
-        let is_in_use =
-            |peer| self.connections.contains_key(&peer) || self.lost_peers.get(peer).is_some();
+        let is_in_use = |peer| {
+            self.connections.contains_key(&peer)
+                || self.transfers.contains_key(&peer)
+                || self.lost_peers.get(peer).is_some()
+        };
         self.known_peers.enforce_capacity(is_in_use);
     }
 
+    /// Returns whether `peer` has a regular connection.
     pub fn is_connected(&self, peer: PeerId) -> bool {
         self.connections.contains_key(&peer)
     }

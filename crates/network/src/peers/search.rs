@@ -138,6 +138,7 @@ impl PeerManager {
     pub fn record_history_source(&mut self, peer: PeerId) {
         if let Some(state) = self.known_peers.get_mut(peer) {
             (state.is_history_source, state.is_verified_source) = (true, true);
+            state.undelivered_dial_count = 0;
         }
     }
 
@@ -285,24 +286,19 @@ impl PeerManager {
         let needs = self.list_needs(now);
         // A lost peer that has failed once is not expected to answer.
         let mut pending = Vec::from_iter(self.dials.values().filter_map(|dial| {
-            let peer = self.known_peers.get(dial.target.peer?)?;
+            let peer =
+                self.known_peers.get(dial.target.peer.filter(|_| dial.holder_query.is_none())?)?;
             (!dial.is_repair || !peer.has_failed).then_some((dial.need, peer))
         }));
-        let search_dials = self.dials.values().filter(|it| !it.is_repair);
+        let search_dials =
+            self.dials.values().filter(|it| !it.is_repair && it.holder_query.is_none());
         let dial_count = search_dials.filter(|it| it.need != Some(Need::BootNode)).count();
         let capacity = MAX_CONCURRENT_DIALS.saturating_sub(dial_count);
         if needs.is_empty() || capacity == 0 {
             return Vec::new();
         }
-        let mut candidates = Vec::from_iter(self.known_peers.iter().filter(|peer| {
-            let id = peer.record.get_peer();
-            peer.backoff.is_due(now)
-                && now >= peer.refused_until
-                && peer.record.get_address().is_some()
-                && !self.connections.contains_key(&id)
-                && self.lost_peers.get(id).is_none()
-                && !peer.record.iter_addresses().any(|address| self.dials.contains_key(&address))
-        }));
+        let mut candidates =
+            Vec::from_iter(self.known_peers.iter().filter(|it| self.is_dialable(it, now)));
         candidates.shuffle(&mut self.random);
         candidates.sort_by_key(|peer| (peer.score < 0, peer.has_failed));
         let connected = (self.connections.iter())
@@ -351,8 +347,18 @@ impl PeerManager {
         dials
     }
 
+    pub(super) fn is_dialable(&self, peer: &Peer, now: Timestamp) -> bool {
+        let id = peer.record.get_peer();
+        peer.backoff.is_due(now)
+            && now >= peer.refused_until
+            && peer.record.get_address().is_some()
+            && !self.connections.contains_key(&id)
+            && self.lost_peers.get(id).is_none()
+            && !peer.record.iter_addresses().any(|address| self.dials.contains_key(&address))
+    }
+
     /// Starts with a family in which this node has reached others, and alternates after failures.
-    fn select_target(&self, peer: &Peer) -> Option<DialTarget> {
+    pub(super) fn select_target(&self, peer: &Peer) -> Option<DialTarget> {
         let mut addresses = Vec::from_iter(peer.record.iter_addresses());
         addresses.sort_by_key(|it| self.observed_ips[usize::from(it.is_ipv6())].is_none());
         let failure_count = if peer.has_failed { peer.backoff.get_failure_count() } else { 0 };

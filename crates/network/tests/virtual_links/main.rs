@@ -6,6 +6,7 @@ mod connections;
 mod cubic;
 mod gossip;
 mod harness;
+mod holders;
 mod payloads;
 mod requests;
 mod schedules;

@@ -8,6 +8,7 @@ mod backfill;
 mod coverage;
 mod deadlines;
 mod header_lookup;
+mod holders;
 mod jobs;
 mod link;
 mod older_states;
@@ -43,6 +44,7 @@ use self::backfill::Backfill;
 pub use self::coverage::build_availability;
 use self::deadlines::RequestDeadlines;
 use self::header_lookup::HeaderLookups;
+pub use self::holders::Holders;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
 use self::jobs::{Outcome, Task};
 use self::link::LinkDownload;
@@ -63,6 +65,7 @@ pub struct HistoryService {
     options: SchedulerOptions,
     /// Connected and not banned.
     peers: BTreeSet<PeerId>,
+    holders: Holders,
     outbox: Outbox,
     request_deadlines: RequestDeadlines,
     download: Option<CheckpointDownload>,
@@ -88,6 +91,7 @@ impl HistoryService {
             context,
             options,
             peers: BTreeSet::new(),
+            holders: Holders::default(),
             outbox: Outbox::default(),
             request_deadlines: RequestDeadlines::default(),
             download: None,
@@ -205,6 +209,11 @@ impl HistoryService {
                     .for_each(|download| download.scheduler.add_peer(peer, now));
             }
             NetworkEvent::PeerDisconnected(peer) => self.remove_peer(peer),
+            NetworkEvent::PeerShare { peer, record, is_listening } => {
+                if self.peers.contains(&peer) {
+                    self.holders.set_record(peer, record, is_listening);
+                }
+            }
             // The last requests of a banned peer must leave no record.
             NetworkEvent::Request { id, peer, .. } if !self.peers.contains(&peer) => {
                 self.outbox.respond(id, Err(Refusal::Busy));
@@ -400,6 +409,7 @@ impl HistoryService {
 
     fn remove_peer(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
+        self.holders.remove_peer(peer);
         self.request_deadlines.remove_peer(peer);
         self.backfill.remove_peer(peer);
         self.header_lookups.remove_peer(peer);

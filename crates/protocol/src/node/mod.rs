@@ -274,7 +274,7 @@ impl Node {
             NetworkEvent::ResponseProgress { id, received_bytes } => {
                 self.sync.handle_response_progress(id, received_bytes, now);
             }
-            NetworkEvent::LinkLoad(_) => {}
+            NetworkEvent::LinkLoad(_) | NetworkEvent::PeerShare { .. } => {}
             NetworkEvent::SignedRules(bytes) => {
                 self.rules.handle_signed_rules(&self.importer.chain, &bytes, now);
             }

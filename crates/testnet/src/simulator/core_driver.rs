@@ -89,6 +89,7 @@ impl CoreDriver {
             }
             NetworkEvent::ResponseFinished { .. }
             | NetworkEvent::ResponseProgress { .. }
+            | NetworkEvent::PeerShare { .. }
             | NetworkEvent::SignedRules(_)
             | NetworkEvent::LinkLoad(_) => {}
         }

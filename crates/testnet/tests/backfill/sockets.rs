@@ -43,7 +43,9 @@ async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Channel)) {
 async fn receive_event(channel: &mut Channel) -> NetworkEvent {
     loop {
         match channel.events.recv().await.unwrap() {
-            NetworkEvent::LinkLoad(_) | NetworkEvent::SignedRules(_) => {}
+            NetworkEvent::LinkLoad(_)
+            | NetworkEvent::PeerShare { .. }
+            | NetworkEvent::SignedRules(_) => {}
             event => return event,
         }
     }

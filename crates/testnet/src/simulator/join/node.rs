@@ -197,6 +197,7 @@ impl SwarmNode {
             }
             NetworkEvent::Gossip { .. }
             | NetworkEvent::ResponseProgress { .. }
+            | NetworkEvent::PeerShare { .. }
             | NetworkEvent::SignedRules(_) => {}
         }
         Ok(())

@@ -1,0 +1,102 @@
+//! Shares in address records, and connections to the holders of a segment.
+
+use cassowary_links::{AccessLink, Topology};
+use cassowary_network::limits::TRANSFER_IDLE_TIMEOUT;
+use cassowary_network::{ChannelId, CoreConfig, Crypto};
+use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::p2p::*;
+use cassowary_types::share::{Share, ShareRecord};
+
+use crate::harness::*;
+
+const RECORD: ShareRecord = ShareRecord {
+    seed: 7,
+    share: Share::MIN_DEFAULT,
+    first_segment: 0,
+    end_segment: 1000,
+    first_payload_segment: 0,
+    is_full: false,
+    has_surplus: false,
+};
+
+fn list_reported_shares(network: &TestNetwork, index: usize) -> Vec<(PeerId, ShareRecord, bool)> {
+    let get_share = |(_, event): &(_, NetworkEvent)| match *event {
+        NetworkEvent::PeerShare { peer, record, is_listening } => {
+            Some((peer, record, is_listening))
+        }
+        _ => None,
+    };
+    network.nodes[index].events.iter().filter_map(get_share).collect()
+}
+
+fn count_events(
+    network: &TestNetwork,
+    index: usize,
+    is_counted: impl Fn(&NetworkEvent) -> bool,
+) -> usize {
+    network.nodes[index].events.iter().filter(|(_, event)| is_counted(event)).count()
+}
+
+#[test]
+fn changed_share_of_a_node_behind_a_nat_reaches_only_peers_that_can_decode_it() {
+    for (wire_version, expected) in [(1, vec![]), (2, vec![(get_peer(1), RECORD, false)])] {
+        let topology = Topology::new_worldwide([AccessLink::DATA_CENTRE; 2], 1);
+        let create_config = |index| CoreConfig {
+            wire_version: if index == 0 { wire_version } else { 2 },
+            crypto: Crypto::Tls,
+            ..create_config(index)
+        };
+        let mut network = TestNetwork::new(topology, create_config).wait_for_connections();
+        network.send_command(1, ChannelId::History, NetworkCommand::AdvertiseShare(RECORD));
+        network.run_for(2 * SLOT_DURATION);
+        assert_eq!(list_reported_shares(&network, 0), expected);
+        assert_eq!(
+            count_events(&network, 0, |it| matches!(it, NetworkEvent::PeerDisconnected(_))),
+            0
+        );
+    }
+}
+
+/// Node 1 needs one peer, and has the boot node. Node 2 starts later, so only the boot node knows of it.
+fn connect_reader_and_holder() -> (TestNetwork, NetworkCommand) {
+    let topology = Topology::new_worldwide([AccessLink::DATA_CENTRE; 3], 1);
+    let create_leaf_config = |index| CoreConfig { target_peer_count: 1, ..create_config(index) };
+    let mut network = TestNetwork::new(topology, create_leaf_config).wait_for_connections();
+    let advertised_address = Some(get_address(2).into());
+    network.restart_node(2, CoreConfig { advertised_address, seed: 9, ..create_leaf_config(2) });
+    network.send_command(2, ChannelId::History, NetworkCommand::AdvertiseShare(RECORD));
+    network.run_for(3 * SECOND);
+    network.nodes.iter_mut().for_each(|node| node.events.clear());
+    let held_slot = (0..).find(|it| RECORD.contains(*it)).unwrap() * SLOTS_PER_CHUNK;
+    (network, NetworkCommand::FindHolders { slot: held_slot })
+}
+
+#[test]
+fn transfer_connection_serves_history_outside_the_peer_table_until_it_is_idle() {
+    let (mut network, command) = connect_reader_and_holder();
+    network.send_command(1, ChannelId::History, command);
+    network.run_for(SECOND);
+    assert_eq!(list_reported_shares(&network, 1), [(get_peer(2), RECORD, true)]);
+    assert_eq!(count_events(&network, 1, |it| matches!(it, NetworkEvent::PeerConnected(_))), 1);
+    assert_eq!([1, 2].map(|index| network.count_peers(index)), [1, 1]);
+    let request = create_request(0, 2, Service::Chain, 100);
+    assert_eq!(
+        network.run_request(1, ChannelId::History, request).0,
+        Err(Refusal::Unavailable.into())
+    );
+    for id in 1..4 {
+        network.run_for(TRANSFER_IDLE_TIMEOUT * 2 / 3);
+        let request = create_request(id, 2, Service::History, 100_000);
+        assert_eq!(network.run_request(1, ChannelId::History, request).0, Ok(100_000));
+    }
+    network.run_for(TRANSFER_IDLE_TIMEOUT + 4 * SLOT_DURATION);
+    assert!(matches!(network.nodes[1].events[..], [(_, NetworkEvent::PeerDisconnected(_))]));
+}
+
+#[test]
+fn live_channel_gets_a_regular_connection_to_a_holder() {
+    let (mut network, command) = connect_reader_and_holder();
+    network.send_command(1, ChannelId::Live, command);
+    network.run_for(SECOND);
+    assert_eq!([1, 2].map(|index| network.count_peers(index)), [2, 2]);
+}
