@@ -124,11 +124,21 @@ fn stray_files_are_neither_read_nor_removed() {
 
 #[test]
 fn flipped_bit_in_a_preamble_is_not_another_network_and_loses_nothing() {
-    let (intact_disk, builder, _, blocks) = create_store(2);
+    check_flipped_preamble_bits(MemoryDisk::copy_written);
+}
+
+#[test]
+fn flipped_bit_in_a_preamble_after_a_power_loss_loses_nothing() {
+    check_flipped_preamble_bits(MemoryDisk::copy_synced);
+}
+
+fn check_flipped_preamble_bits(copy_disk: fn(&MemoryDisk) -> MemoryDisk) {
+    let (disk, builder, _, blocks) = create_store(2);
+    let intact_disk = copy_disk(&disk);
     for (name, bytes) in read_files(&intact_disk) {
         let has_secret = name.starts_with("log-") || name.starts_with("payloads-");
         let length = if has_secret { FileFormat::PREAMBLE_BYTES } else { preamble::PREAMBLE_BYTES };
-        for bit_index in 0..length as usize * 8 {
+        for bit_index in 0..bytes.len().min(length as usize) * 8 {
             let (disk, offset) = (Arc::new(intact_disk.copy_written()), bit_index / 8);
             let byte = bytes[offset] ^ (1 << (bit_index % 8));
             disk.open_file(&name).unwrap().write_at(offset as u64, &[byte]).unwrap();

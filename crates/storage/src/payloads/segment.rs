@@ -1,7 +1,7 @@
 //! The payloads of 1,024 slots: an append-only data file, and an index file that caches its headers.
 //!
 //! An index entry says what a range of the data file holds, and is written only once that range is durable.
-//! A load searches every range without an entry for authenticated headers, so the index needs no fsync.
+//! A load searches every range without an entry for authenticated headers, so entries need no fsync.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -198,7 +198,10 @@ impl Segment {
         bytes.extend(gaps.into_iter().flat_map(encode_unused_entry));
         index.set_length(0)?;
         index.write_at(0, &bytes)?;
+        // Without this copy of the secret, damage to the data file's preamble would lose every record.
+        index.sync()?;
         (self.index, state.index_length) = (Some(index), bytes.len() as u64);
+        state.synced_index_length = state.index_length;
         Ok(())
     }
 

@@ -62,6 +62,15 @@ fn rejoin(
 
 #[test]
 fn damage_anywhere_in_the_store_is_repaired_from_the_floor() {
+    check_repair_of_each_file(MemoryDisk::copy_written);
+}
+
+#[test]
+fn damage_anywhere_in_the_store_after_a_power_loss_is_repaired_from_the_floor() {
+    check_repair_of_each_file(MemoryDisk::copy_synced);
+}
+
+fn check_repair_of_each_file(copy_disk: fn(&MemoryDisk) -> MemoryDisk) {
     let mut builder = create_builder();
     let mut node = Harness::new(&builder);
     let blocks: Vec<_> = (1..=40).map(|index| build_at(&mut builder, index * 10)).collect();
@@ -69,16 +78,19 @@ fn damage_anywhere_in_the_store_is_repaired_from_the_floor() {
     let (config, floor) = (builder.get_config(), node.chain.get_finalized_anchor());
     assert!(floor.checkpoint.epoch > 0);
     // The name of a first copy stands for both.
-    for name in node.disk.list_files().unwrap() {
-        let length = node.disk.open_file(&name).unwrap().get_length().unwrap();
+    let intact_disk = copy_disk(&node.disk);
+    let get_length = |name: &str| intact_disk.open_file(name).unwrap().get_length().unwrap();
+    for name in intact_disk.list_files().unwrap() {
+        let length = get_length(&name);
         let step_count = if name.ends_with("-a") || name.ends_with(".data") { 24 } else { 2 };
-        let offsets = (1..=step_count).map(|index| length * index / step_count - 1);
-        for offset in [0, 20, 40].into_iter().chain(offsets) {
+        let offsets = (1..=step_count).map(|index| (length * index / step_count).saturating_sub(1));
+        for offset in [0, 20, 40].into_iter().chain(offsets).filter(|offset| *offset < length) {
             for damage in Damage::ALL {
-                let disk = Arc::new(node.disk.copy_written());
+                let disk = Arc::new(intact_disk.copy_written());
                 damage.apply(&disk, &name, offset);
-                if let Some(stem) = name.strip_suffix("-a") {
-                    damage.apply(&disk, &format!("{stem}-b"), offset);
+                let second_name = name.strip_suffix("-a").map(|stem| format!("{stem}-b"));
+                if let Some(second_name) = second_name.filter(|name| offset < get_length(name)) {
+                    damage.apply(&disk, &second_name, offset);
                 }
                 let context = format!("{damage:?} in {name} at {offset}");
                 let repaired = rejoin(&disk, config, floor, &blocks);

@@ -112,7 +112,7 @@ fn payload_that_a_killed_node_had_not_synced_is_durable_once_it_counts() {
     let built = build_at(&mut builder, 1);
     node.import_block(&built);
     // The log's fsync, the creation of the payload files and two writes succeed, and their fsync fails.
-    node.disk.fail_after(1 + 3 + 2);
+    node.disk.fail_after(1 + 4 + 2);
     assert!(node.chain.import_payload(&built.envelope).is_err());
     assert!(!node.chain.has_payload(built.root));
 
@@ -145,7 +145,7 @@ fn payloads_of_one_response_share_one_fsync() {
     blocks.iter().for_each(|built| node.import_block(built));
     let envelopes = [0, 1, 1, 2].map(|index| (*blocks[index].envelope).clone());
     // After the log's fsync and the creation of the files, each payload takes two writes. Their fsync is last.
-    node.disk.fail_after(1 + 3 + 3 * 2 + 1);
+    node.disk.fail_after(1 + 4 + 3 * 2 + 1);
     let outcomes = node.chain.import_payloads(envelopes.map(|it| it.encode().into())).unwrap();
     assert_eq!(outcomes[1..3], [ImportOutcome::Imported, ImportOutcome::Known]);
 

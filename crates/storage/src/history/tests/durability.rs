@@ -99,15 +99,23 @@ fn read_all_history(reader: &HistoryReader, expected: &HistoryReader, anchor_slo
 
 #[test]
 fn damage_to_any_file_is_never_served_and_is_fetched_again() {
+    check_damage_to_each_file(MemoryDisk::copy_written);
+}
+
+#[test]
+fn damage_to_any_file_after_a_power_loss_is_never_served_and_is_fetched_again() {
+    check_damage_to_each_file(MemoryDisk::copy_synced);
+}
+
+fn check_damage_to_each_file(copy_disk: fn(&MemoryDisk) -> MemoryDisk) {
     const ANCHOR_SLOT: Slot = 270;
     let (holder, intact_disk) = CHAIN.create_holder(ANCHOR_SLOT);
-    let (peer, intact_disk) = (holder.get_reader(), intact_disk.copy_written());
+    let (peer, intact_disk) = (holder.get_reader(), copy_disk(&intact_disk));
     for name in intact_disk.list_files().unwrap() {
         let length = intact_disk.open_file(&name).unwrap().get_length().unwrap();
-        let offsets = [0, 16, length / 3, length * 9 / 10, length - 1];
-        for (offset, is_truncated) in
-            offsets.into_iter().flat_map(|offset| [(offset, false), (offset, true)])
-        {
+        let offsets = [0, 16, length / 3, length * 9 / 10, length.saturating_sub(1)];
+        let offsets = offsets.into_iter().filter(|offset| *offset < length);
+        for (offset, is_truncated) in offsets.flat_map(|offset| [(offset, false), (offset, true)]) {
             let disk = Arc::new(intact_disk.copy_synced());
             let (file, mut byte) = (disk.open_file(&name).unwrap(), [0]);
             file.read_at(offset, &mut byte).unwrap();
@@ -137,14 +145,23 @@ fn damage_to_any_file_is_never_served_and_is_fetched_again() {
 
 #[test]
 fn unreadable_data_is_withdrawn_and_stored_elsewhere() {
+    check_bad_block_in_each_file(MemoryDisk::copy_written);
+}
+
+#[test]
+fn unreadable_data_after_a_power_loss_is_withdrawn_and_stored_elsewhere() {
+    check_bad_block_in_each_file(MemoryDisk::copy_synced);
+}
+
+fn check_bad_block_in_each_file(copy_disk: fn(&MemoryDisk) -> MemoryDisk) {
     const ANCHOR_SLOT: Slot = 270;
     let (holder, intact_disk) = CHAIN.create_holder(ANCHOR_SLOT);
-    let (peer, intact_disk) = (holder.get_reader(), intact_disk.copy_written());
+    let (peer, intact_disk) = (holder.get_reader(), copy_disk(&intact_disk));
     let names = intact_disk.list_files().unwrap();
     for (name, is_at_end) in names.iter().flat_map(|name| [(name, false), (name, true)]) {
         let disk = Arc::new(intact_disk.copy_synced());
         let length = disk.open_file(name).unwrap().get_length().unwrap();
-        disk.make_unreadable(name, if is_at_end { length - 1 } else { 0 });
+        disk.make_unreadable(name, if is_at_end { length.saturating_sub(1) } else { 0 });
         // The replacements arrive after a restart, which forgets why their space is free.
         for is_peer_available in [false, true] {
             let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
