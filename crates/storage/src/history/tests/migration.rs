@@ -23,7 +23,11 @@ static OLD_CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
 });
 
 fn unpack_fixture() -> Arc<MemoryDisk> {
-    let decoder = zstd::Decoder::new(&include_bytes!("fixtures/history-0.5.3.tar.zst")[..]);
+    unpack_archive(include_bytes!("fixtures/history-0.5.3.tar.zst"))
+}
+
+fn unpack_archive(bytes: &[u8]) -> Arc<MemoryDisk> {
+    let decoder = zstd::Decoder::new(bytes);
     let disk = MemoryDisk::default();
     for mut entry in tar::Archive::new(decoder.unwrap()).entries().unwrap().map(Result::unwrap) {
         let (file, mut bytes) =
@@ -99,6 +103,39 @@ fn directory_without_the_copies_that_release_0_5_0_added_loses_nothing() {
     }
     disk.open_file("manifest").unwrap().write_at(0, &[0; 12 * 1024]).unwrap();
     check_answers(disk);
+}
+
+/// The store of release 0.4.0 (commit b9ef390) wrote the fixture for this test's chain. It joined at slot
+/// 32,800 and archived up to slot 33,344. Each of the first four periods has a hole for one manifest copy.
+#[test]
+fn manifest_holes_of_release_0_4_0_are_no_damage() {
+    const PERIOD_BYTES: u64 = 24 * 1024;
+    let slots = (8..=100).chain(24_500..=24_700).chain(32_700..=33_400);
+    let chain = TestChain::build(slots.filter(|slot| slot % 32 == 0 || slot % 23 == 0), Root::ZERO);
+    let create_disk = |offset, bytes: &[u8]| {
+        let disk = unpack_archive(include_bytes!("fixtures/history-0.4.0.tar.zst"));
+        disk.open_file("manifest").unwrap().write_at(offset, bytes).unwrap();
+        Arc::new(disk.copy_written())
+    };
+    // A period of which the release knew nothing can also lack both copies.
+    for blank_period_count in [0, 3] {
+        let disk = create_disk(0, &vec![0; blank_period_count * PERIOD_BYTES as usize]);
+        let reader = chain.open_store(disk.clone(), NO_BACKFILL).get_reader();
+        assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0);
+        assert_eq!(reader.get_coverage().get_verified_ranges(), [33_024..=33_343]);
+        assert!(reader.get_coverage().is_complete());
+        chain.check_verified_ranges(&reader, 23);
+        let has_block =
+            |it: &&BuiltBlock| reader.get_block(it.header.slot).ok() == Some((*it.block).clone());
+        let has_payload = |it: &&BuiltBlock| {
+            reader.get_payload(it.header.slot).ok() == Some((*it.envelope).clone())
+        };
+        assert_eq!(chain.blocks.iter().filter(has_block).count(), 24);
+        assert_eq!(chain.blocks.iter().filter(has_payload).count(), 20);
+        assert_eq!(audit_history(disk).unwrap().failed_count, 0);
+    }
+    let reader = chain.open_store(create_disk(PERIOD_BYTES / 2, &[1]), NO_BACKFILL).get_reader();
+    assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 1, "the only copy is damaged");
 }
 
 /// Returns whether release 0.5.3 refuses `disk`: it does if an anchor file starts with another version.

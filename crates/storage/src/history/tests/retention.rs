@@ -350,6 +350,29 @@ fn finality_deletes_only_the_payloads_that_it_excludes() {
 }
 
 #[test]
+fn failed_commits_leave_no_payloads_on_disk() {
+    const NAME: &str = "payloads-0000000000.data";
+    let get_length = |disk: &MemoryDisk| disk.open_file(NAME).unwrap().get_length().unwrap();
+    let expected_length = get_length(&CHAIN.create_holder(700).1);
+    for copy_disk in [MemoryDisk::copy_written, MemoryDisk::copy_synced] {
+        let mut disk = CHAIN.create_holder(64).1;
+        for _ in 0..4 {
+            let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+            disk.fail_after(100);
+            CHAIN.archive(&mut store, 64, 700).unwrap_err();
+            disk = Arc::new(copy_disk(&disk));
+        }
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+        CHAIN.archive(&mut store, 64, 700).unwrap();
+        let length = get_length(&disk);
+        assert!(length < expected_length + 4096, "{length} bytes for {expected_length}");
+        for slot in 0..700 {
+            assert_eq!(store.get_reader().get_payload(slot).ok(), HOLDER.get_payload(slot).ok());
+        }
+    }
+}
+
+#[test]
 fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
     let options =
         HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
