@@ -132,8 +132,10 @@ pub const INITIAL_UPLOAD_BACKLOG_BYTES: usize = MIB;
 /// What a response counts towards that limit while it is being read.
 pub const TYPICAL_RESPONSE_BYTES: usize = 400_000;
 /// A peer's first `JOINING_BYTES` of checkpoint states and finalized blocks get `JOINING_WEIGHT`
-/// times the share of a backfill. They cover a state and 64 epochs at 300,000 validators.
+/// times the share of a backfill. They cover a state and 64 epochs at `JOINING_VALIDATOR_COUNT`
+/// registered validators, and grow in proportion to a larger registry.
 pub const JOINING_BYTES: usize = 16 * MIB;
+pub const JOINING_VALIDATOR_COUNT: usize = 300_000;
 pub const JOINING_WEIGHT: usize = 32;
 /// Such responses that a peer may hold beyond what it has recently read.
 pub const JOINING_UNREAD_BYTES: usize = 2 * MIB;

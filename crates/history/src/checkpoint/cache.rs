@@ -7,13 +7,17 @@ use std::time::Duration;
 use cassowary_state::Anchor;
 use cassowary_types::{Checkpoint, Epoch, Timestamp};
 
-/// Bytes of cached states, without the keys that they share. One state is always allowed.
+/// Bytes of cached states, without the keys that they share.
 const MAX_CACHED_STATE_BYTES: usize = 40 * 1024 * 1024;
+/// This many states of any size fit, so that a download outlasts the next finalization.
+const MIN_CACHED_STATE_COUNT: usize = 2;
 /// A state that no peer has asked for in this time is dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replay may displace a state only after this time, so that its download can finish, or once
 /// no piece of it has been requested for `DOWNLOAD_END_TIME`.
 const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(10);
+/// Extends that time for a large state. A byte in memory is about a byte to download.
+const MIN_DOWNLOAD_BYTES_PER_SECOND: usize = 2 * 1024 * 1024;
 const DOWNLOAD_END_TIME: Duration = Duration::from_millis(2500);
 
 struct Entry {
@@ -25,7 +29,10 @@ struct Entry {
 
 impl Entry {
     fn is_protected(&self, now: Timestamp) -> bool {
-        now < (self.insert_time + MIN_RESIDENCE_TIME).min(self.use_time + DOWNLOAD_END_TIME)
+        let download_time =
+            Duration::from_secs((self.byte_count / MIN_DOWNLOAD_BYTES_PER_SECOND) as u64);
+        let residence_time = MIN_RESIDENCE_TIME.max(download_time);
+        now < (self.insert_time + residence_time).min(self.use_time + DOWNLOAD_END_TIME)
     }
 }
 
@@ -61,20 +68,26 @@ impl StateCache {
     pub fn has_room(&self, now: Timestamp) -> bool {
         let protected = self.entries.values().filter(|entry| entry.is_protected(now));
         let sizes = protected.map(|entry| entry.byte_count);
-        sizes.clone().sum::<usize>() + sizes.max().unwrap_or(0) <= MAX_CACHED_STATE_BYTES
+        sizes.clone().count() < MIN_CACHED_STATE_COUNT
+            || sizes.clone().sum::<usize>() + sizes.max().unwrap_or(0) <= MAX_CACHED_STATE_BYTES
     }
 
     pub fn insert(&mut self, anchor: Anchor, now: Timestamp) {
         let byte_count = anchor.state.estimate_unshared_bytes(None);
-        while self.count_bytes() + byte_count > MAX_CACHED_STATE_BYTES {
+        self.insert_entry(Entry { anchor, byte_count, insert_time: now, use_time: now });
+    }
+
+    fn insert_entry(&mut self, entry: Entry) {
+        let now = entry.insert_time;
+        while self.entries.len() >= MIN_CACHED_STATE_COUNT
+            && self.count_bytes() + entry.byte_count > MAX_CACHED_STATE_BYTES
+        {
             let oldest =
                 self.entries.values().min_by_key(|entry| (entry.is_protected(now), entry.use_time));
             let Some(checkpoint) = oldest.map(|entry| entry.anchor.checkpoint) else { break };
             self.entries.remove(&checkpoint);
         }
-        let checkpoint = anchor.checkpoint;
-        self.entries
-            .insert(checkpoint, Entry { anchor, byte_count, insert_time: now, use_time: now });
+        self.entries.insert(entry.anchor.checkpoint, entry);
     }
 
     pub fn remove_idle(&mut self, now: Timestamp) {
@@ -92,6 +105,26 @@ mod tests {
     use cassowary_state::ChainBuilder;
 
     use super::*;
+
+    #[test]
+    fn download_of_a_state_above_the_limit_outlasts_the_next_finalization() {
+        let genesis = ChainBuilder::new(1, 64).get_anchor().clone();
+        let get_checkpoint = |epoch| Checkpoint { epoch, ..genesis.checkpoint };
+        let create_entry = |epoch, now| Entry {
+            anchor: Anchor { checkpoint: get_checkpoint(epoch), ..genesis.clone() },
+            byte_count: 2 * MAX_CACHED_STATE_BYTES,
+            insert_time: now,
+            use_time: now,
+        };
+        let mut cache = StateCache::default();
+        (0..2).for_each(|epoch| cache.insert_entry(create_entry(epoch, Timestamp::ZERO)));
+        for (now, has_room) in [(3 * MIN_RESIDENCE_TIME, false), (4 * MIN_RESIDENCE_TIME, true)] {
+            assert!((0..2).all(|epoch| cache.get_anchor(get_checkpoint(epoch), now).is_some()));
+            assert_eq!(cache.has_room(now), has_room);
+        }
+        cache.insert_entry(create_entry(2, 4 * MIN_RESIDENCE_TIME));
+        assert_eq!(cache.count_bytes(), 4 * MAX_CACHED_STATE_BYTES);
+    }
 
     #[test]
     fn cache_is_bounded_protects_new_states_and_empties_when_idle() {

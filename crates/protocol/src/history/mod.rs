@@ -147,6 +147,7 @@ impl HistoryService {
 
     /// Reports the anchor that the chain store has durably finalized.
     pub fn set_finalized(&mut self, anchor: Anchor) {
+        self.server.uploads.set_validator_count(anchor.state.get_validator_count());
         self.server.states.set_finalized(anchor.clone());
         self.backfill.set_finalized(anchor.clone());
         self.scrubber.request_step();

@@ -80,8 +80,8 @@ impl<Request> Flow<Request> {
         self.credit_bytes = limit.min(self.credit_bytes.saturating_add_unsigned(byte_count));
     }
 
-    fn is_joining(&self) -> bool {
-        self.class == UploadClass::Joining && self.joining_bytes <= JOINING_BYTES
+    fn is_joining(&self, max_joining_bytes: usize) -> bool {
+        self.class == UploadClass::Joining && self.joining_bytes <= max_joining_bytes
     }
 }
 
@@ -113,6 +113,8 @@ pub struct UploadQueue<Request> {
     max_backlog_bytes: usize,
     /// What the uplink had room for at the last `LinkLoad`, less the responses since.
     free_backlog_bytes: usize,
+    /// `JOINING_BYTES`, scaled to the registry.
+    max_joining_bytes: usize,
     refused: Vec<(InboundId, Request)>,
 }
 
@@ -124,12 +126,18 @@ impl<Request> Default for UploadQueue<Request> {
             flows,
             max_backlog_bytes: INITIAL_UPLOAD_BACKLOG_BYTES,
             free_backlog_bytes: INITIAL_UPLOAD_BACKLOG_BYTES,
+            max_joining_bytes: JOINING_BYTES,
             refused,
         }
     }
 }
 
 impl<Request> UploadQueue<Request> {
+    pub fn set_validator_count(&mut self, validator_count: usize) {
+        let bytes_per_validator = JOINING_BYTES / JOINING_VALIDATOR_COUNT;
+        self.max_joining_bytes = JOINING_BYTES.max(bytes_per_validator * validator_count);
+    }
+
     /// Queues `request`, which `pop` or `take_refused` returns.
     pub fn push(&mut self, upload: UploadRequest, request: Request, now: Timestamp) {
         let UploadRequest { id, peer, class, max_bytes, account } = upload;
@@ -174,7 +182,8 @@ impl<Request> UploadQueue<Request> {
         let slow_uploads = self.uploads.values().filter(|it| can_displace && it.is_slow(now));
         let slow_bytes: usize = slow_uploads.map(|upload| upload.held_bytes).sum();
         let ready_flows = self.flows.iter().filter_map(|(&key, flow)| {
-            let (waiting, is_joining) = (flow.waiting.front()?, flow.is_joining());
+            let (waiting, is_joining) =
+                (flow.waiting.front()?, flow.is_joining(self.max_joining_bytes));
             if !(is_uplink_free || is_joining && joining_bytes < self.max_backlog_bytes) {
                 return None;
             }
@@ -212,7 +221,7 @@ impl<Request> UploadQueue<Request> {
         self.free_backlog_bytes = self.free_backlog_bytes.saturating_sub(byte_count);
         let Some(flow) = self.flows.get_mut(&upload.key) else { return };
         flow.joining_bytes += byte_count;
-        let weight = if flow.is_joining() { JOINING_WEIGHT } else { 1 };
+        let weight = if flow.is_joining(self.max_joining_bytes) { JOINING_WEIGHT } else { 1 };
         flow.credit_bytes -= (byte_count / weight).cast_signed();
     }
 

@@ -23,7 +23,15 @@ fn create_request(
 
 /// Queues two requests for each account, and returns the accounts' indices in the order of service.
 fn list_served_peers(class: UploadClass, accounts: [TransferAccount; 2]) -> Vec<usize> {
-    let (mut queue, now) = (UploadQueue::default(), Timestamp::ZERO);
+    serve_accounts(UploadQueue::default(), class, accounts)
+}
+
+fn serve_accounts(
+    mut queue: UploadQueue<usize>,
+    class: UploadClass,
+    accounts: [TransferAccount; 2],
+) -> Vec<usize> {
+    let now = Timestamp::ZERO;
     for (id, index) in (0..).map(InboundId).zip([0, 0, 1, 1]) {
         queue.push(create_request(id, index, class, accounts[index]), index, now);
     }
@@ -118,6 +126,19 @@ fn reconnection_does_not_renew_the_weight_of_a_joiner() {
     let joined = TransferAccount { joining_bytes: JOINING_BYTES, ..Default::default() };
     assert_eq!(list_served_peers(Joining, [Default::default(); 2]), [0, 1, 0, 1]);
     assert_eq!(list_served_peers(Joining, [joined, Default::default()]), [0, 1, 1, 0]);
+}
+
+#[test]
+fn weight_of_a_joiner_lasts_for_the_state_of_a_large_registry() {
+    let list_order = |validator_count, joining_bytes| {
+        let mut queue = UploadQueue::default();
+        queue.set_validator_count(validator_count);
+        let account = TransferAccount { joining_bytes, ..Default::default() };
+        serve_accounts(queue, Joining, [account, Default::default()])
+    };
+    assert_eq!(list_order(64, JOINING_BYTES / 2), [0, 1, 0, 1]);
+    assert_eq!(list_order(2_000_000, 100_000_000), [0, 1, 0, 1]);
+    assert_eq!(list_order(2_000_000, 120_000_000), [0, 1, 1, 0]);
 }
 
 #[test]
