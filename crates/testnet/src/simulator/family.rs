@@ -74,6 +74,8 @@ pub enum Family {
     Upgrade,
     /// The same under version 2, while validators join, exit and withdraw, and a second upgrade passes.
     Staking,
+    /// The faults of `upgrade` or `staking`, while one host installs the schedule only after the upgrade.
+    LateSchedule,
 }
 
 impl Family {

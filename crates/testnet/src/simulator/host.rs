@@ -7,18 +7,20 @@ use anyhow::Result;
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::peers::StoredPeer;
 use cassowary_network::{ChannelId, CoreConfig};
-use cassowary_protocol::Node;
+use cassowary_protocol::{Node, Readiness, WaitReason};
 use cassowary_storage::{
     BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, Machine, ManualBootClock,
     MemoryDisk, PayloadRetention,
 };
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
-use cassowary_types::{Checkpoint, Root, Timestamp, ValidatorIndex};
+use cassowary_types::{
+    Checkpoint, Epoch, NetworkConfig, Root, Schedule, Timestamp, ValidatorIndex,
+};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 
 use super::checker::Checker;
 use super::core_driver::CoreDriver;
+use super::damage::damage_random_file;
 use super::endpoint::create_core_config;
 use super::fixture::{Fixture, KEY_SEED};
 use super::forger::serve_forgeries;
@@ -118,6 +120,10 @@ pub struct Host {
     damaged_file_count: usize,
     is_key_removed: bool,
     power_loss_count: u64,
+    /// The network file and the schedule of the next process.
+    config: NetworkConfig,
+    /// Whether the network has passed an upgrade that the host's schedule lacks.
+    is_left_behind: bool,
 }
 
 impl Host {
@@ -144,6 +150,12 @@ impl Host {
             fixture.first_slot,
             &disks.get_machine(),
         )?;
+        let mut config = fixture.config.clone();
+        let is_installation =
+            |fault: &Fault| matches!(fault, Fault::InstallSchedule(it) if *it == index);
+        if world.scenario.faults.iter().any(|(_, fault)| is_installation(fault)) {
+            config.schedule = Schedule::default();
+        }
         Ok(Self {
             index,
             process: None,
@@ -159,6 +171,8 @@ impl Host {
             damaged_file_count: 0,
             is_key_removed: false,
             power_loss_count: 0,
+            config,
+            is_left_behind: false,
         })
     }
 
@@ -183,9 +197,38 @@ impl Host {
         }
     }
 
-    /// Returns the node if it runs and answers clients.
+    /// Returns the node if it runs and answers clients under the network's rules.
     pub fn get_synced_node(&mut self) -> Option<&mut Node> {
-        self.get_node_process()?.node.as_mut().filter(|node| node.get_snapshot().is_some())
+        let has_rules = !self.is_left_behind;
+        let node = self.get_node_process()?.node.as_mut();
+        node.filter(|node| has_rules && node.get_snapshot().is_some())
+    }
+
+    pub fn is_left_behind(&self) -> bool {
+        self.is_left_behind
+    }
+
+    /// Call it at the start of each slot.
+    pub fn compare_schedule(&mut self, epoch: Epoch, world: &mut World) {
+        let digest = world.fixture.config.schedule.get_digest(epoch);
+        self.is_left_behind = self.config.schedule.get_digest(epoch) != digest;
+        let node = self.get_node_process().and_then(|process| process.node.as_ref());
+        let is_waiting = node.is_some_and(|node| {
+            matches!(
+                node.get_readiness(),
+                Readiness::Waiting { reason: WaitReason::OtherRules { .. }, .. }
+            )
+        });
+        world.network.counters.add("slots_waiting_for_a_schedule", is_waiting.into());
+    }
+
+    /// Restarts the node with the network's schedule, on the same directories.
+    pub fn install_schedule(&mut self, world: &mut World) {
+        world.network.counters.add("late_schedules", self.is_left_behind.into());
+        (self.config, self.is_left_behind) = (world.fixture.config.clone(), false);
+        if self.process.is_some() {
+            self.stop_process(Crash::EXIT, world);
+        }
     }
 
     pub fn read_clock(&self, now: Timestamp) -> Timestamp {
@@ -219,53 +262,9 @@ impl Host {
 
     pub fn damage_file(&mut self, kind: DiskKind, world: &mut World) -> Result<()> {
         // The damage would use up the writes that a scheduled crash counts.
-        if self.crash.is_some_and(|crash| crash.failing_write.is_some()) {
-            return Ok(());
-        }
-        let (Disks { chain, history, .. }, network) = (&self.disks, &mut world.network);
-        let is_payload_file = |name: &String| name.ends_with(".data");
-        let disk = if kind == DiskKind::Chain { chain } else { history };
-        let mut files = Vec::from_iter(disk.list_files()?.into_iter().map(|name| (disk, name)));
-        if kind == DiskKind::Chain {
-            // It has the unfinalized payloads.
-            files.extend(
-                history.list_files()?.into_iter().rfind(is_payload_file).map(|it| (history, it)),
-            );
-        }
-        let Some((disk, name)) = files.choose(&mut network.random).cloned() else {
-            return Ok(());
-        };
-        let file = disk.open_file(&name)?;
-        let Some(last_offset) = file.get_length()?.checked_sub(1) else { return Ok(()) };
-        // Half of the damage hits the newest data.
-        let first_offset =
-            if network.draw_percent(50) { last_offset.saturating_sub(4096) } else { 0 };
-        let (offset, mut byte) = (network.random.random_range(first_offset..=last_offset), [0]);
-        let is_truncated = network.draw_percent(30);
-        tracing::debug!(host = self.index, name, offset, is_truncated, "damaging a file");
-        let mask = 1 << network.random.random_range(0..8);
-        // Damage to the log's first copy hits the second too, since it would otherwise lose nothing.
-        let second_copy = name
-            .strip_suffix("-a")
-            .filter(|it| it.starts_with("log-"))
-            .map(|stem| disk.open_file(&format!("{stem}-b")));
-        for file in second_copy.transpose()?.into_iter().chain([file]) {
-            if is_truncated {
-                file.set_length(offset.min(file.get_length()?))?;
-            } else if file.try_read_at(offset, &mut byte)? {
-                file.write_at(offset, &[byte[0] ^ mask])?;
-            }
-            file.sync()?;
-        }
-        network.counters.increment("damaged_files");
-        // The node must not notice the loss of a redundant file.
-        if name.ends_with("-b") && name.starts_with("log-") {
-            return Ok(());
-        }
-        self.damaged_file_count += 1;
-        let is_shared = |other_kind: &DiskKind| *other_kind == kind || is_payload_file(&name);
-        for kind in [DiskKind::Chain, DiskKind::History].into_iter().filter(is_shared) {
-            world.checker.record_damage(self.index, kind);
+        if self.crash.is_none_or(|crash| crash.failing_write.is_none()) {
+            let may_stop_node = damage_random_file(self.index, &self.disks, kind, world)?;
+            self.damaged_file_count += usize::from(may_stop_node);
         }
         Ok(())
     }
@@ -359,6 +358,7 @@ impl Host {
         let World { fixture, scenario, network, checker } = world;
         let config = CoreConfig {
             stored_peers: self.disks.peers.clone(),
+            schedule: self.config.schedule.clone(),
             target_peer_count: scenario.target_peer_count,
             max_peer_count: MAX_PEER_COUNT_FACTOR * scenario.target_peer_count,
             ..create_core_config(
@@ -411,6 +411,7 @@ impl Host {
             Program::Node(
                 NodeProcess::start(
                     fixture,
+                    &self.config,
                     &self.disks,
                     validators,
                     self.checkpoint,

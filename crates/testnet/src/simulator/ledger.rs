@@ -9,7 +9,7 @@ use cassowary_state::{Anchor, BeaconState, ChainBuilder, Committee, apply_block,
 use cassowary_storage::ChainStore;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{
-    Checkpoint, NetworkConfig, PayloadStatus, Root, SignedBeaconBlock, Slot, get_epoch,
+    Checkpoint, NetworkConfig, PayloadStatus, Root, Schedule, SignedBeaconBlock, Slot, get_epoch,
     get_start_slot,
 };
 
@@ -24,6 +24,8 @@ pub struct KnownBlock {
 
 pub struct Ledger {
     pub config: NetworkConfig,
+    /// That of a host without the schedule, which continues under the earlier rules.
+    late_config: NetworkConfig,
     blocks: HashMap<Root, KnownBlock>,
     roots_by_slot: BTreeMap<Slot, Vec<Root>>,
 }
@@ -31,7 +33,9 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(fixture: &Fixture) -> Self {
         let config = fixture.config.clone();
-        let mut ledger = Self { config, blocks: HashMap::new(), roots_by_slot: BTreeMap::new() };
+        let late_config = NetworkConfig { schedule: Schedule::default(), ..config.clone() };
+        let (blocks, roots_by_slot) = Default::default();
+        let mut ledger = Self { config, late_config, blocks, roots_by_slot };
         ledger.insert_block(fixture.genesis.block.clone(), fixture.genesis.state.clone());
         for built in &fixture.blocks {
             ledger.insert_block(built.block.clone(), built.state.clone());
@@ -56,11 +60,22 @@ impl Ledger {
             new_blocks.push(block);
         }
         for block in new_blocks.into_iter().rev() {
-            let mut state = BeaconState::clone(&self.get_block(block.message.parent_root)?.state);
-            apply_block(&mut state, &block, &self.config, false)?;
+            let parent_state = &self.get_block(block.message.parent_root)?.state;
+            let apply = |config| {
+                let mut state = BeaconState::clone(parent_state);
+                apply_block(&mut state, &block, config, false).map(|_| state)
+            };
+            let state =
+                apply(&self.config).or_else(|error| apply(&self.late_config).or(Err(error)))?;
             self.insert_block(block, Arc::new(state));
         }
         Ok(())
+    }
+
+    /// Returns the configuration under which `state` was reached.
+    pub fn get_config(&self, state: &BeaconState) -> &NetworkConfig {
+        let digest = self.config.schedule.get_digest(state.get_epoch());
+        if state.get_rules().schedule_digest == digest { &self.config } else { &self.late_config }
     }
 
     pub fn get_block(&self, root: Root) -> Result<&KnownBlock> {

@@ -5,6 +5,7 @@ mod adversary;
 mod builder;
 mod checker;
 mod core_driver;
+mod damage;
 mod endpoint;
 mod false_status;
 mod family;

@@ -20,7 +20,9 @@ use cassowary_storage::{
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic};
-use cassowary_types::{Checkpoint, SecretKey, Timestamp, ValidatorIndex, get_start_slot};
+use cassowary_types::{
+    Checkpoint, NetworkConfig, SecretKey, Timestamp, ValidatorIndex, get_start_slot,
+};
 
 use super::checker::Checker;
 use super::core_driver::CoreDriver;
@@ -85,6 +87,7 @@ pub struct NodeProcess {
     /// Set while a Byzantine host lies about what it holds.
     pub false_status: Option<FalseStatus>,
     fixture: &'static Fixture,
+    config: NetworkConfig,
     start_time: Timestamp,
     join: Option<Join>,
     store: ChainStore,
@@ -96,13 +99,14 @@ pub struct NodeProcess {
 impl NodeProcess {
     pub fn start(
         fixture: &'static Fixture,
+        config: &NetworkConfig,
         disks: &Disks,
         validators: &[ValidatorIndex],
         checkpoint: Option<Checkpoint>,
         history_options: HistoryOptions,
         environment: &mut Environment,
     ) -> Result<Self> {
-        let (config, genesis_root) = (&fixture.config, fixture.config.genesis_block_root);
+        let genesis_root = config.genesis_block_root;
         let history = HistoryStore::open(disks.history.clone(), genesis_root, history_options)?;
         let payloads = history.get_payload_store().clone();
         let store = ChainStore::open_with_payloads(disks.chain.clone(), config, payloads)?;
@@ -127,6 +131,7 @@ impl NodeProcess {
             history_reader,
             false_status: None,
             fixture,
+            config: config.clone(),
             start_time: environment.network.now,
             join: None,
             store,
@@ -163,7 +168,7 @@ impl NodeProcess {
         peers: BTreeSet<PeerId>,
         environment: &mut Environment,
     ) -> Result<()> {
-        let (config, clock) = (self.fixture.config.clone(), environment.clock);
+        let (config, clock) = (self.config.clone(), environment.clock);
         let uptime = environment.network.now - self.start_time;
         let options = StartOptions { uptime, ..StartOptions::default() };
         let mut node = Node::open(config, self.store.clone(), keys, options, clock)?;

@@ -198,6 +198,8 @@ pub enum Fault {
     Damage(HostIndex, DiskKind),
     Crash(HostIndex, Crash),
     Start(HostIndex),
+    /// Restarts the host with the fixture's schedule. Until then it has none.
+    InstallSchedule(HostIndex),
     Attack(Option<Attack>),
     Reveal(RevealPolicy),
     Publisher(usize, PublisherFault),

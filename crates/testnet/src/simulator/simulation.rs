@@ -218,6 +218,7 @@ impl<'a> Simulation<'a> {
             Fault::Backup(host) => hosts[host].take_backup(world),
             Fault::Crash(host, crash) => hosts[host].schedule_crash(crash, world),
             Fault::Start(host) => hosts[host].start_process(world)?,
+            Fault::InstallSchedule(host) => hosts[host].install_schedule(world),
             Fault::Attack(attack) => {
                 self.adversary.iter_mut().for_each(|adversary| adversary.attack = attack);
                 world.checker.convergence.has_flood |= attack == Some(Attack::StaleFlood);
@@ -252,6 +253,7 @@ impl<'a> Simulation<'a> {
         // A host that has signed for a future slot holds messages that no other may import yet.
         let is_disturbed = |host: &&Host| {
             host.is_paused()
+                || host.is_left_behind()
                 || host.clock_offset_ms != 0
                 || checker.signatures.activities[host.index].latest_slot > slot
         };
@@ -272,6 +274,9 @@ impl<'a> Simulation<'a> {
         self.world.network.schedule_event(tick_duration, Event::SlotTick);
         if tick == 0 {
             self.world.checker.evidence.record_slot_start(&self.world.network);
+            for host in &mut self.hosts {
+                host.compare_schedule(get_epoch(slot), &mut self.world);
+            }
         }
         if let Some(builder) = &mut self.builder {
             builder.handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;

@@ -176,7 +176,8 @@ fn promises_hold_on_old_and_empty_directories() {
 #[test]
 fn damaged_files_are_never_served_and_are_fetched_again() {
     // The run draws the file, and about a third of the seeds damage verified history.
-    check_seeds(Family::Damage, 1..13, "damaged_files withdrawn_history_slots");
+    let names = "damaged_files damaged_payloads damaged_first_log_copies withdrawn_history_slots";
+    check_seeds(Family::Damage, 1..13, names);
 }
 
 #[test]
@@ -322,6 +323,11 @@ fn supply_and_promises_hold_across_the_upgrade_to_version_2() {
 fn supply_and_promises_hold_while_validators_join_and_leave() {
     let names = "upgrades registered_validators activations exits withdrawals checkpoint_downloads";
     check_seeds(Family::Staking, [6, 9, 10, 42], names);
+}
+
+#[test]
+fn host_that_installs_the_schedule_late_continues_on_its_directories() {
+    check_seeds(Family::LateSchedule, [0, 2, 17], "late_schedules slots_waiting_for_a_schedule");
 }
 
 #[test]

@@ -60,6 +60,11 @@ impl FinalityChecker {
     pub fn add_checkpoint(&mut self, checkpoint: Checkpoint, ledger: &Ledger) -> Result<()> {
         let highest = self.get_highest();
         if checkpoint.epoch > highest.epoch && ledger.has_checkpoint(checkpoint.root, highest) {
+            let state = &ledger.get_block(checkpoint.root)?.state;
+            ensure!(
+                ledger.get_config(state).schedule == ledger.config.schedule,
+                "P2: finalized {checkpoint}, which does not follow the schedule"
+            );
             let first_slot = self.roots.len();
             self.roots.resize(get_start_slot(checkpoint.epoch) as usize + 1, Root::ZERO);
             let mut end_slot = self.roots.len();

@@ -1,11 +1,11 @@
 //! P3 and P4: verified history is the finalized chain and survives a restart, and nothing else is
 //! answered. It is compared with the ledger, not with a verifier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
-use cassowary_storage::{HistoryError, HistoryReader};
+use cassowary_storage::{BlockKey, HistoryError, HistoryReader};
 use cassowary_types::{LightClientUpdate, PayloadStatus, Period, Root, Slot, get_period};
 
 use super::finality::FinalityChecker;
@@ -34,6 +34,8 @@ struct HostHistory {
     /// Whether the directory is the fixture's or a backup, whose contents need no second check.
     is_copied: bool,
     is_damaged: bool,
+    /// The slots whose payloads damage has made unreadable.
+    damaged_payload_slots: BTreeSet<Slot>,
 }
 
 pub struct HistoryChecker {
@@ -53,15 +55,23 @@ impl HistoryChecker {
     pub fn record_directory(&mut self, host: HostIndex, data: Directory) {
         if data != Directory::Current {
             // A backup can hold the damage too.
-            let is_damaged = self.hosts[host].is_damaged;
+            let HostHistory { is_damaged, damaged_payload_slots, .. } = self.hosts[host].clone();
+            let is_copied = !is_damaged && damaged_payload_slots.is_empty();
             self.hosts[host] =
-                HostHistory { is_copied: !is_damaged, is_damaged, ..Default::default() };
+                HostHistory { is_copied, is_damaged, damaged_payload_slots, ..Default::default() };
         }
     }
 
     /// Makes the next check read every slot again.
     pub fn record_damage(&mut self, host: HostIndex) {
         self.hosts[host] = HostHistory { is_damaged: true, ..Default::default() };
+    }
+
+    /// Makes the next check read every payload again.
+    pub fn record_payload_damage(&mut self, host: HostIndex, payloads: &BTreeSet<BlockKey>) {
+        let history = &mut self.hosts[host];
+        (history.coverage_version, history.payloads) = Default::default();
+        history.damaged_payload_slots.extend(payloads.iter().map(|(slot, _)| slot));
     }
 
     pub fn check_recovery(&mut self, host: HostIndex, reader: &HistoryReader) -> Result<()> {
@@ -115,14 +125,16 @@ impl HistoryChecker {
             );
         }
         let records = iter_new_slots(&verified, &history.verified)
-            .map(|slot| (slot, check_record(slot, reader, finality, ledger)));
-        let bodies = iter_new_slots(&payloads, &history.payloads)
-            .map(|slot| (slot, check_payload(slot, reader, finality, ledger)));
-        for (slot, result) in records.chain(bodies) {
+            .map(|slot| (slot, history.is_damaged, check_record(slot, reader, finality, ledger)));
+        let bodies = iter_new_slots(&payloads, &history.payloads).map(|slot| {
+            let is_damaged = history.is_damaged || history.damaged_payload_slots.contains(&slot);
+            (slot, is_damaged, check_payload(slot, reader, finality, ledger))
+        });
+        for (slot, is_damaged, result) in records.chain(bodies) {
             self.checked_slot_count += 1;
             match result {
                 Err(error)
-                    if history.is_damaged
+                    if is_damaged
                         && matches!(
                             error.downcast_ref(),
                             Some(

@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use cassowary_network::BanEntry;
 use cassowary_protocol::duties::NotSigningReason;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Node, Readiness};
-use cassowary_storage::{ChainStore, HistoryReader, KeyStore};
+use cassowary_storage::{BlockKey, ChainStore, HistoryReader, KeyStore};
 use cassowary_types::p2p::{Offense, PeerId, Topic};
 use cassowary_types::{Checkpoint, Slot, Timestamp};
 
@@ -158,6 +158,11 @@ impl Checker {
             }
             _ => self.history.record_damage(host),
         }
+    }
+
+    pub fn record_payload_damage(&mut self, host: HostIndex, payloads: &BTreeSet<BlockKey>) {
+        self.restarts.record_payload_damage(host, payloads);
+        self.history.record_payload_damage(host, payloads);
     }
 
     /// Checks the stores that a starting process has opened.

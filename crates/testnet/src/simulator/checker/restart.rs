@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use cassowary_protocol::{ChainSnapshot, Node};
-use cassowary_storage::ChainStore;
+use cassowary_storage::{BlockKey, ChainStore};
 use cassowary_types::{
     Checkpoint, Epoch, Head, NetworkConfig, PayloadStatus, Root, Slot, Timestamp, get_start_slot,
 };
@@ -51,6 +51,8 @@ struct HostRecord {
     full_blocks: BTreeSet<(Slot, Root)>,
     /// Whether the chain store has been damaged since it was last opened.
     is_damaged: bool,
+    /// The payloads that damage has made unreadable.
+    damaged_payloads: BTreeSet<BlockKey>,
     /// Each damaged file allows one repair.
     allowed_repair_count: usize,
     /// Until the first report: the start time, and the heads that the other hosts had then.
@@ -154,6 +156,11 @@ impl RestartChecker {
         self.hosts[host].allowed_repair_count += 1;
     }
 
+    pub fn record_payload_damage(&mut self, host: HostIndex, payloads: &BTreeSet<BlockKey>) {
+        self.hosts[host].damaged_payloads.extend(payloads);
+        self.hosts[host].allowed_repair_count += usize::from(!payloads.is_empty());
+    }
+
     pub fn check_repair(&mut self, host: HostIndex) -> Result<()> {
         let count = &mut self.hosts[host].allowed_repair_count;
         *count = count.checked_sub(1).context("P6: repaired its chain, but no file was damaged")?;
@@ -179,7 +186,7 @@ impl RestartChecker {
             "P6: reported epoch {keys_epoch} as finalized, but the floor is {floor}"
         );
         for (slot, root) in full_blocks
-            .iter()
+            .difference(&self.hosts[host].damaged_payloads)
             .filter(|(_, root)| !is_damaged && ledger.has_checkpoint(*root, finalized))
         {
             ensure!(

@@ -55,11 +55,19 @@ pub fn generate_scenario(family: Family, seed: u64) -> Scenario {
     let fixture = match family {
         Family::Upgrade => Some(FixtureKind::Upgrading),
         Family::Staking => Some(FixtureKind::Staking),
+        Family::LateSchedule => {
+            let cycle = seed as usize / LEDGER_FAULTS.len();
+            Some([FixtureKind::Upgrading, FixtureKind::Staking][cycle % 2])
+        }
         _ => None,
     };
+    let is_late = family == Family::LateSchedule;
     let family = fixture.map_or(family, |_| LEDGER_FAULTS[seed as usize % LEDGER_FAULTS.len()]);
     let mut generator = Generator::new(family, fixture, seed);
     generator.add_faults(family);
+    if is_late {
+        generator.add_late_schedule();
+    }
     generator.scenario.faults.sort_by_key(|(time, _)| *time);
     generator.scenario
 }
@@ -190,7 +198,7 @@ impl Generator {
                 self.add_hostile_builder();
             }
             Family::Mixed => self.add_mixed_faults(),
-            Family::Baseline | Family::Upgrade | Family::Staking => {}
+            Family::Baseline | Family::Upgrade | Family::Staking | Family::LateSchedule => {}
             Family::Publishing => self.add_publishers(),
             Family::HostileSeals => self.add_interval(
                 whole_run,
@@ -436,6 +444,14 @@ impl Generator {
                 generator.scenario.faults.push((start, Fault::Crash(host, crash)));
             }
         });
+    }
+
+    /// The first host is never late, so that a holder of the whole chain remains.
+    fn add_late_schedule(&mut self) {
+        let host = self.random.random_range(1..self.validator_host_count);
+        let upgrade_time = convert_slots(SLOTS_PER_EPOCH + 1);
+        let time = upgrade_time + self.draw_duration(self.get_end_time() - upgrade_time);
+        self.scenario.faults.push((time, Fault::InstallSchedule(host)));
     }
 
     fn add_joiners(&mut self) {

@@ -104,8 +104,8 @@ impl LedgerChecker {
         let (block, state) = (&known.block.message, &known.state);
         let Some(parameters) = state.get_parameters() else { return Ok(()) };
         let parent = &ledger.get_block(block.parent_root)?.state;
-        let mut pre_state = BeaconState::clone(parent);
-        process_slots(&mut pre_state, block.slot, &ledger.config)?;
+        let (mut pre_state, config) = (BeaconState::clone(parent), ledger.get_config(state));
+        process_slots(&mut pre_state, block.slot, config)?;
         let (mut expected, actual) = (Balances::read(&pre_state)?, Balances::read(state)?);
         for (key, old) in parent.iter_accounts() {
             let new = expected.accounts.get(&key).copied().unwrap_or_default();
@@ -128,7 +128,7 @@ impl LedgerChecker {
             context()
         );
         let upgrades =
-            ledger.config.schedule.get_upgrades().iter().filter(|it| it.epoch <= state.get_epoch());
+            config.schedule.get_upgrades().iter().filter(|it| it.epoch <= state.get_epoch());
         let scheduled: Gwei = upgrades
             .flat_map(|it| it.allocations.iter().map(|it| it.amount).chain([it.builder_funds]))
             .sum();
