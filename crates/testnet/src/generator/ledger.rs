@@ -75,7 +75,8 @@ pub(super) struct LedgerWorkload {
     has_churn: bool,
     /// The number of validators that the churn maintains.
     validator_count: u64,
-    last_churn_epoch: Epoch,
+    /// The newest epoch with churn, and the validators that its further blocks may replace.
+    churn_budget: (Epoch, u64),
     /// A builder with less bids 0, so that it can still pay for the run.
     reserved_builder_balance: Option<Gwei>,
 }
@@ -86,7 +87,7 @@ impl LedgerWorkload {
             random: Xoshiro256PlusPlus::seed_from_u64(!options.seed),
             has_churn: options.ledger.has_churn,
             validator_count: options.validator_count as u64,
-            last_churn_epoch: 0,
+            churn_budget: (0, 0),
             reserved_builder_balance: None,
         }
     }
@@ -116,10 +117,13 @@ impl LedgerWorkload {
             let transfer = Transfer { recipient, amount: parameters.min_account_balance };
             operations.push(builder.sign_operation(PAYING_ACCOUNT, Action::Transfer(transfer)));
         }
-        if self.has_churn && state.get_epoch() > self.last_churn_epoch {
-            self.last_churn_epoch = state.get_epoch();
-            let churn_limit = parameters.get_churn_limit(state.get_active_increments());
-            operations.extend(self.draw_churn(builder, churn_limit / MIN_STAKE_INCREMENTS));
+        let epoch_limit =
+            parameters.get_churn_limit(state.get_active_increments()) / MIN_STAKE_INCREMENTS;
+        if self.has_churn && state.get_epoch() > self.churn_budget.0 {
+            self.churn_budget = (state.get_epoch(), epoch_limit + 1);
+        }
+        if self.churn_budget.1 > 0 {
+            operations.extend(self.draw_churn(builder, epoch_limit));
         }
         operations.retain(|operation| check_operation(state, &operation.message).is_ok());
         options.operations = operations;
@@ -129,7 +133,8 @@ impl LedgerWorkload {
     /// Each exit replaces an activated validator.
     fn draw_churn(&mut self, builder: &ChainBuilder, epoch_limit: u64) -> Vec<SignedOperation> {
         let state = builder.get_state();
-        let max_count = (epoch_limit + 1).min(MaxDeposits::U64);
+        let max_count = self.churn_budget.1.min(MaxDeposits::U64);
+        self.churn_budget.1 -= max_count;
         let pending_count = state.get_validator_count() - state.get_activated_count()
             + state.iter_pending_deposits().count();
         let staying_count = state.get_activated_count() - state.get_exit_request_count();
