@@ -8,7 +8,7 @@ use cassowary_node::builder::{
     BuilderKey, BuilderPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode,
     run_builder,
 };
-use cassowary_types::{Decode, NetworkConfig, Slot};
+use cassowary_types::{Decode, NetworkConfig, Slot, read_system_time};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tokio::sync::mpsc;
@@ -143,7 +143,12 @@ pub async fn run_scenario_builder(directory: &Path, name: &str) -> anyhow::Resul
         slot_duration: config.get_slot_duration(),
         log: ObservationLog::open(&layout.get_observation_file(process))?,
     };
-    let builder = run_builder(config.clone(), key.clone(), clients, policy);
+    let builder = async {
+        // Until its slot starts, the generated head would show the builder's clock to be slow.
+        let head_time = config.get_slot_start(plan.scenario.history_slots.saturating_sub(1));
+        tokio::time::sleep(head_time.saturating_sub(read_system_time())).await;
+        run_builder(config.clone(), key.clone(), clients, policy).await
+    };
     let peer = async {
         let log = ObservationLog::open(&layout.get_observation_file(process))?;
         // The peer has no network driver, which would resolve host names.

@@ -87,9 +87,7 @@ impl LightClients {
         let mut totals = self.totals.lock();
         match result {
             Ok(_) => totals.sample.answer_count += 1,
-            Err(ClientError::Status { code: 404 | 410 | 503, .. }) => {
-                totals.sample.refusal_count += 1
-            }
+            Err(ClientError::Status { code: 404 | 503, .. }) => totals.sample.refusal_count += 1,
             Err(error) => {
                 tracing::debug!(?error, elapsed = ?request_time.elapsed(), "a light client's request failed");
                 totals.sample.failure_count += 1;
