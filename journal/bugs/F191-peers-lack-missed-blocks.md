@@ -1,30 +1,40 @@
-# F191: a node stays on its fork if no peer has the blocks that it missed
+# F191: a node stayed on its fork if no peer had the blocks that it missed
 
 An independent test of the core cut off a node with 27% of the stake for three epochs. Meanwhile the other validators moved to a joiner with `--history-slots 0`,
 and their former node was retired. After the heal, both nodes reported `synced` with different heads, and no message named the cause.
 
-The node can verify a block only from its parent's state, and no running node had the blocks between its finality and the joiner's checkpoint.
+**Cause.** The node can verify a block only from its parent's state. An option let a node keep no block from before its join, and nothing found the nodes that had a given slot.
 
-## Fixed: the wrong answer
+## Fix
 
-A sync aggregate needs no parent state: the node's own state has the committees of this period and the next. Once [the search for a start](F198-request-starts-at-finality.md) has failed, the node fetches the blocks after the peer's checkpoint.
-If over half of the committee has signed one of them, it stops reporting, and waits in `missing_blocks`. The block must be over an epoch after the last such block that the node holds, so a replayed orphan proves nothing.
+1. **The blocks exist.** Every node fetches and keeps the blocks of the trust period and of at least 2,048 epochs, and older ones belong to shares.
+2. **The node finds them.** When a request for finalized blocks fails, the node searches for holders of that slot's segment, also among nodes that it is not connected to.
+   A holder is then an ordinary source of forward sync, and the state transition verifies its blocks. A gap of several segments takes one search for each.
+3. **Until then it reports nothing,** if the peer's chain may be the majority's. Once [the search for a start](F198-request-starts-at-finality.md) has failed, the node fetches the 96 blocks after
+   the peer's checkpoint, and waits in `missing_blocks` if one of them is:
+
+| Signed by | And later than the last majority for the node's own chain by | Why |
+| --- | --- | --- |
+| Over half of the node's own sync committee | An epoch | A replayed orphan must prove nothing |
+| Its proposer | A period | The majority's chain can then have another committee. A leak needs longer than that to let under half of the stake finalize |
+
 The validators keep signing, or a majority that is gone for good could halt the rest.
 
-Tests: `node_that_cannot_obtain_the_majority_chain_reports_nothing_until_a_peer_serves_it`, `claimed_finality_without_signatures_of_a_majority_silences_no_node`, `node_with_missing_blocks_reports_again_once_it_is_only_cut_off`.
+**Cost.** 96 blocks and two signature checks for each such peer, every 8 slots. The second row lets one validator suspend the reports of a peer that has seen no majority for 8,192 slots, while it stays connected.
+That is a delay, and the alternative is a wrong head. The rule takes a sync majority for a majority of the stake, which is off by chance only for a side with about 45% to 50% of it.
 
-Cost: 96 blocks and one signature check for each such peer, every 8 slots. A heal that takes over two slots beside such a peer is silent until it is within an epoch of that block.
+## The limit
 
-The proof fails if the two sides have different sync committees, which takes a partition of over 8,192 slots, or if the leak has let less than half of the committee finalize. The node then only warns, every 30 s.
-
-## Open: the heads do not converge
-
-The operator has to add a peer with the blocks, or give a recent `--checkpoint`.
+If every copy of a missed block is destroyed, the node waits for a recent `--checkpoint`. A block's root does not cover its signature, so a forged block and a valid one have the same descendants, and nothing that
+the node receives tells them apart: `valid_missed_block_that_nobody_serves_equals_a_forged_one`.
 
 | Option | Result |
 | --- | --- |
 | Start from the peer's checkpoint | Rejected, as in [K29](K29-wiped-node-without-a-state-source.md): any peer can invent one |
 | Stop reporting while peers claim later finality | Rejected: one false claim would then stop any node |
-| Prove the checkpoint with a light-client finality update | Not tried. Peers exchange none, a running node cannot replace its anchor, and 512 seats would vouch for a state that the node has not verified |
+| Adopt a checkpoint that the sync committee or two thirds of the stake have signed | Rejected on paper: signatures would replace the state transition, which holds whatever the stake does |
+| Presence as the proof of a majority, since it needs no committee | Rejected on paper: nodes answer a request for presence only while they see too few votes, so the majority would not |
+| Delete the search for a start, since holders serve the slot after finality | Rejected: a joiner that is still backfilling can be the only source (`heads_converge_beside_a_peer_that_has_only_the_missed_blocks`) |
 
-Expected to fail: `heads_converge_beside_a_peer_that_has_only_the_later_blocks`.
+**Tests,** in `crates/protocol/tests/readiness/history_gap.rs`: `heads_converge_beside_a_peer_that_has_only_the_later_blocks`, `missed_blocks_come_from_several_holders_that_are_no_peers`,
+`node_reports_nothing_beside_a_majority_chain_with_another_sync_committee`, `claimed_finality_without_signatures_of_a_majority_silences_no_node`.

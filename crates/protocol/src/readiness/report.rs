@@ -143,8 +143,8 @@ impl fmt::Display for WaitReason {
             }
             Self::MissingBlocks { slot } => write!(
                 formatter,
-                "a majority has signed a block of slot {slot}, but no peer has delivered the blocks that \
-                 lead to it; add a peer that has them, or restart with a recent --checkpoint"
+                "a peer's block of slot {slot} may be the majority's, but no holder has delivered the blocks \
+                 that lead to it; add a peer that has them, or restart with a recent --checkpoint"
             ),
             Self::PeerSearch => write!(formatter, "asking peers for a newer chain"),
             Self::FinalityFloor(floor) => {

@@ -1,9 +1,9 @@
-//! Detects that no peer keeps the finalized blocks that follow this node's chain.
+//! Detects that a peer's chain may be the majority's, while no holder delivers the finalized blocks that lead to it.
 
 use cassowary_history::checkpoint::REFUSAL_TIMEOUT;
-use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::constants::{SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
 use cassowary_types::p2p::{Refusal, RequestError};
-use cassowary_types::{Slot, Timestamp, get_start_slot};
+use cassowary_types::{Decode, SignedBeaconBlock, Slot, Timestamp, TreeHash, get_start_slot};
 
 use super::Sync;
 use super::claims::is_missing;
@@ -17,18 +17,33 @@ use crate::readiness::find_majority_block;
 /// Other peers get this many slot boundaries to deliver the block of a `GapProof`.
 const GAP_TIMEOUT_SLOTS: Slot = 2;
 
-/// A block that over half of the sync committee has signed, from a peer that does not serve its ancestors.
+/// A signed block from a peer that does not serve its ancestors.
 #[derive(Clone, Copy, Debug)]
 pub struct GapProof {
     block: Leaf,
+    /// Whether over half of this node's sync committee has signed `block`, and not only its proposer.
+    has_majority: bool,
     /// The clock's slot since which the node has lacked the peer's proven blocks.
     first_clock_slot: Slot,
 }
 
+/// Returns the newest of the encoded `blocks`, if its proposer has signed it.
+fn find_proposed_block(chain: &Chain, blocks: &[Body]) -> Option<Leaf> {
+    let block = SignedBeaconBlock::from_ssz_bytes(blocks.last()?).ok()?;
+    let leaf = Leaf { slot: block.message.slot, root: block.message.tree_hash_root() };
+    chain
+        .get_registry()
+        .is_block_signature_valid(&block, leaf.root, chain.get_config())
+        .then_some(leaf)
+}
+
 impl Sync {
-    /// Returns the slot of a block that a majority has signed and that this node cannot obtain. It is over an
-    /// epoch after the justified checkpoint and `signed_slot`, that of the newest held block with such
-    /// signatures, so a replayed orphan does not count.
+    /// Returns the slot of a block that this node cannot obtain, and that may be of the majority's chain.
+    ///
+    /// The last majority for this node's chain is its justified checkpoint or `signed_slot`, that of the newest
+    /// held block that over half of the sync committee has signed. A block with such signatures must be over an
+    /// epoch later, so that a replayed orphan does not count. After a period, the majority's chain can have
+    /// another committee, so any proposer's block counts.
     pub fn find_unreachable_slot(
         &self,
         chain: &Chain,
@@ -37,7 +52,9 @@ impl Sync {
     ) -> Option<Slot> {
         let is_unreachable = |proof: &GapProof| {
             let justified_slot = get_start_slot(chain.get_snapshot().justified.epoch);
-            proof.block.slot > justified_slot.max(signed_slot.unwrap_or(0)) + SLOTS_PER_EPOCH
+            let majority_slot = justified_slot.max(signed_slot.unwrap_or(0));
+            let min_distance = if proof.has_majority { SLOTS_PER_EPOCH } else { SLOTS_PER_PERIOD };
+            proof.block.slot.min(clock_slot) > majority_slot + min_distance
                 && clock_slot.abs_diff(proof.first_clock_slot) >= GAP_TIMEOUT_SLOTS
                 && is_missing(proof.block, chain)
         };
@@ -50,7 +67,7 @@ impl Sync {
         claims.is_some_and(|claims| claims.start_search.is_probe(&fetch.subject))
     }
 
-    /// Examines the `blocks` that answer the probe `fetch`. It costs one signature verification at most.
+    /// Examines the `blocks` that answer the probe `fetch`. It costs two signature verifications at most.
     pub(super) fn record_gap_proof(
         &mut self,
         fetch: &Fetch,
@@ -58,14 +75,18 @@ impl Sync {
         chain: &Chain,
         now: Timestamp,
     ) {
-        if let Subject::Blocks(_) = fetch.subject
-            && let Some(claims) = self.claims.get_mut(&fetch.peer)
-            && let Some((slot, root)) = find_majority_block(chain, blocks)
-        {
+        let (Subject::Blocks(_), Some(claims)) = (&fetch.subject, self.claims.get_mut(&fetch.peer))
+        else {
+            return;
+        };
+        let signed_block =
+            find_majority_block(chain, blocks).map(|(slot, root)| Leaf { slot, root });
+        if let Some(block) = signed_block.or_else(|| find_proposed_block(chain, blocks)) {
+            let has_majority = signed_block.is_some();
             let previous = claims.gap_proof.filter(|proof| is_missing(proof.block, chain));
             let first_clock_slot =
                 previous.map_or(chain.get_config().get_slot_at(now), |it| it.first_clock_slot);
-            claims.gap_proof = Some(GapProof { block: Leaf { slot, root }, first_clock_slot });
+            claims.gap_proof = Some(GapProof { block, has_majority, first_clock_slot });
         }
     }
 

@@ -237,14 +237,16 @@ impl Sync {
             match (subject, &failure) {
                 (_, Failure::Request(RequestError::Refused(Refusal::Busy))) => {}
                 (Subject::FinalizedBlocks(request), Failure::Request(error)) => {
+                    // Recent blocks are on every node with history, and old ones in shares.
                     context.commands.push(NetworkCommand::FindHistoryPeers);
+                    context.commands.push(NetworkCommand::FindHolders { slot: request.start_slot });
                     if matches!(error, RequestError::Refused(_))
                         && self.history_gap.record_refusal(request.start_slot, context.now)
                     {
                         tracing::warn!(
                             start_slot = request.start_slot,
-                            "peers claim later finality, but do not serve the blocks from \
-                             start_slot; add a peer that has them, or give a recent --checkpoint"
+                            "peers claim later finality, but no holder of the blocks from \
+                             start_slot is found; add a peer that has them, or give a recent --checkpoint"
                         );
                     }
                 }

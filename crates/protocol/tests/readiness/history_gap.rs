@@ -1,6 +1,7 @@
 //! A heal beside a peer that lacks early blocks.
 
 use cassowary_types::SignedBeaconBlock;
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 
 use super::*;
 
@@ -15,22 +16,18 @@ fn create_healed_network(stake_percentages: &[u64], first_served_slot: u64) -> N
     network
 }
 
-fn check_heal(stake_percentages: &[u64], first_served_slot: u64) {
-    let mut network = create_healed_network(stake_percentages, first_served_slot);
-    network.run_slots(2);
+fn assert_heads_converge(network: &mut Network, slot_count: u64) {
+    network.run_slots(slot_count);
     let [first, second] = [0, 1].map(|index| network.get_node(index).get_snapshot());
-    assert!(
-        Some(first.unwrap().head.root) == second.map(|snapshot| snapshot.head.root),
-        "the heads differ with first_served_slot {first_served_slot}"
-    );
+    assert_eq!(second.map(|snapshot| snapshot.head.root), Some(first.unwrap().head.root));
     assert_eq!(network.hosts[1].peer_report_count, 0);
 }
 
 #[test]
 fn heads_converge_beside_a_peer_that_has_only_the_missed_blocks() {
-    check_heal(&[73, 27], 10);
-    check_heal(&[73, 27], 21);
-    check_heal(&[100, 0], 21);
+    assert_heads_converge(&mut create_healed_network(&[73, 27], 10), 2);
+    assert_heads_converge(&mut create_healed_network(&[73, 27], 21), 2);
+    assert_heads_converge(&mut create_healed_network(&[100, 0], 21), 2);
 }
 
 #[test]
@@ -85,14 +82,93 @@ fn claimed_finality_without_signatures_of_a_majority_silences_no_node() {
     }
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
+#[test]
+fn heads_converge_beside_a_peer_that_has_only_the_later_blocks() {
+    let mut network = create_healed_network(&[73, 27, 0], 64);
+    network.hosts[1].unconnected_hosts = [2].into();
+    assert_heads_converge(&mut network, 2);
+}
 
-    #[test]
-    #[should_panic(expected = "the heads differ with first_served_slot 64")]
-    fn heads_converge_beside_a_peer_that_has_only_the_later_blocks() {
-        check_heal(&[73, 27], 0);
-        check_heal(&[73, 27], 64);
+#[test]
+fn missed_blocks_come_from_several_holders_that_are_no_peers() {
+    let mut network = create_healed_network(&[73, 27, 0, 0], 64);
+    network.hosts[1].unconnected_hosts = [2, 3].into();
+    (network.hosts[2].unserved_slots, network.hosts[3].unserved_slots) = (40..1000, 0..40);
+    assert_heads_converge(&mut network, 2);
+}
+
+#[test]
+fn wiped_node_reaches_its_finality_floor_from_genesis_through_holders() {
+    let mut network = Network::new(&[73, 27, 0, 0]);
+    network.run_slots(200);
+    let floor = get_finalized_epoch(&network, 1);
+    network.hosts[0].first_served_slot = 128;
+    (network.hosts[2].unserved_slots, network.hosts[3].unserved_slots) = (64..1000, 0..64);
+    network.hosts[1].unconnected_hosts = [2, 3].into();
+    network.hosts[1].directories.data = Default::default();
+    network.start_node(1);
+    assert_heads_converge(&mut network, 4);
+    assert!(floor >= 4 && get_first_report(&network, 1).1 >= floor);
+}
+
+/// Returns a heal of host 1 beside a peer without early blocks, after `outage_slots` without any block.
+fn create_healed_network_after_outage(outage_slots: u64) -> Network {
+    let mut network = Network::new(&[73, 27]);
+    network.run_slots(20);
+    network.hosts[1].side = 1;
+    network.run_slots(20);
+    (0..2).for_each(|index| network.stop_node(index));
+    network.run_slots(outage_slots);
+    network.hosts[0].first_served_slot = network.get_slot();
+    network.hosts[1].options.is_evidence_waived = true;
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_slots(160);
+    assert!(get_finalized_epoch(&network, 0) > 0 && network.get_node(1).get_snapshot().is_some());
+    network.hosts[1].side = 0;
+    network
+}
+
+#[test]
+fn node_reports_nothing_beside_a_majority_chain_with_another_sync_committee() {
+    let mut network = create_healed_network_after_outage(2 * SLOTS_PER_PERIOD);
+    let [majority_committee, own_committee] = [0, 1].map(|index| {
+        let state = network.get_node(index).get_chain().get_head_state();
+        state.get_sync_committee_indices(network.get_slot()).unwrap().to_vec()
+    });
+    assert_ne!(majority_committee, own_committee);
+    network.run_slots(3);
+    assert_eq!(network.get_state_name(1), "missing_blocks");
+    network.hosts[0].first_served_slot = 0;
+    assert_heads_converge(&mut network, 2);
+}
+
+#[test]
+fn block_without_its_proposers_signature_silences_no_node_after_a_period() {
+    let mut network = create_healed_network_after_outage(2 * SLOTS_PER_PERIOD);
+    network.hosts[0].edit_blocks =
+        Some(|blocks| blocks.iter_mut().for_each(|block| block.signature = Default::default()));
+    network.run_slots(12);
+    assert!(network.get_node(1).get_snapshot().is_some());
+}
+
+/// A limit of `docs/promises.md`. A block's root does not cover its signature, so no later block shows whether
+/// a missed one is valid.
+#[test]
+fn valid_missed_block_that_nobody_serves_equals_a_forged_one() {
+    let [mut valid, mut forged] = [None, Some(40)].map(|forged_slot| {
+        let mut network = create_healed_network(&[73, 27], 64);
+        (network.hosts[0].forged_slot, network.hosts[1].inputs) = (forged_slot, Some(Vec::new()));
+        network.run_slots(10);
+        network
+    });
+    let inputs = valid.hosts[1].inputs.take().unwrap();
+    assert!(!inputs.is_empty() && Some(inputs) == forged.hosts[1].inputs, "the inputs differ");
+    for network in [&mut valid, &mut forged] {
+        network.hosts[0].first_served_slot = 0;
     }
+    assert_heads_converge(&mut valid, 2);
+    forged.run_slots(2);
+    let head = forged.get_snapshot(0).head;
+    assert!(forged.hosts[1].peer_report_count > 0);
+    assert!(!forged.get_node(1).get_chain().has_block(head.root));
 }

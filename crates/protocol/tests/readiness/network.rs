@@ -1,6 +1,7 @@
 //! Whole `Node`s on links without delay, with partitions, backups and wrong clocks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,12 @@ pub struct Host {
     pub is_paused: bool,
     /// It refuses earlier finalized blocks, as a joiner without backfill does.
     pub first_served_slot: Slot,
+    /// It also refuses the finalized blocks of these slots, as a node with a share does.
+    pub unserved_slots: Range<Slot>,
+    /// Hosts of its side that it connects to only once it searches for a slot that they serve.
+    pub unconnected_hosts: BTreeSet<usize>,
+    /// It serves the finalized block of this slot with an invalid signature.
+    pub forged_slot: Option<Slot>,
     /// Applied to the unfinalized blocks that it serves.
     pub edit_blocks: Option<fn(&mut Vec<SignedBeaconBlock>)>,
     pub finalized_request_count: usize,
@@ -76,6 +83,10 @@ pub struct Host {
 }
 
 impl Host {
+    fn serves_slot(&self, slot: Slot) -> bool {
+        slot >= self.first_served_slot && !self.unserved_slots.contains(&slot)
+    }
+
     /// Fails if `vote` is slashable together with an earlier one of the host.
     fn record_vote(&mut self, vote: &Attestation) {
         let (chain, data) = (self.node.as_mut().unwrap().get_chain_mut(), vote.data);
@@ -312,9 +323,13 @@ impl Network {
     fn update_connections(&mut self) {
         let get_side = |host: &Host| (host.node.is_some() && !host.is_paused).then_some(host.side);
         let sides = Vec::from_iter(self.hosts.iter().map(get_side));
+        let unconnected = Vec::from_iter(self.hosts.iter().map(|it| it.unconnected_hosts.clone()));
         for (index, host) in self.hosts.iter_mut().enumerate().filter(|(_, it)| !it.is_paused) {
             for other in (0..sides.len()).filter(|other| *other != index) {
-                let is_connected = sides[index].is_some() && sides[index] == sides[other];
+                let is_connected = sides[index].is_some()
+                    && sides[index] == sides[other]
+                    && !unconnected[index].contains(&other)
+                    && !unconnected[other].contains(&index);
                 if is_connected && host.peers.insert(other) {
                     self.events.push_back((index, NetworkEvent::PeerConnected(get_peer(other))));
                 } else if !is_connected && host.peers.remove(&other) {
@@ -376,7 +391,7 @@ impl Network {
                     host.finalized_request_count += 1;
                     let start_slot =
                         FinalizedBlocksRequest::from_ssz_bytes(&request.body).unwrap().start_slot;
-                    let result = match start_slot < self.hosts[receiver].first_served_slot {
+                    let result = match !self.hosts[receiver].serves_slot(start_slot) {
                         true => Err(Refusal::Expired.into()),
                         false => Ok(self.serve_finalized_blocks(receiver, &request.body)),
                     };
@@ -434,6 +449,11 @@ impl Network {
                 self.events.push_back((receiver, NetworkEvent::Response { id, peer, result }));
             }
             NetworkCommand::FindHistoryPeers => host.peer_search_count += 1,
+            NetworkCommand::FindHolders { slot } => {
+                let mut unconnected_hosts = std::mem::take(&mut host.unconnected_hosts);
+                unconnected_hosts.retain(|index| !self.hosts[*index].serves_slot(slot));
+                self.hosts[sender].unconnected_hosts = unconnected_hosts;
+            }
             NetworkCommand::ReportPeer { .. } => host.peer_report_count += 1,
             NetworkCommand::ReportVerdict { verdict, .. } => assert_ne!(verdict, Verdict::Reject),
             _ => {}
@@ -448,12 +468,17 @@ impl Network {
         let newest_first = std::iter::successors(read_block(chain.get_finalized().root), |block| {
             read_block(block.message.parent_root)
         });
-        let mut bodies: Vec<_> = newest_first
-            .take_while(|block| block.message.slot >= request.start_slot)
-            .map(|block| block.as_ssz_bytes())
-            .collect();
-        bodies.reverse();
-        bodies.truncate(request.max_count.min(256) as usize);
-        bodies.as_ssz_bytes().into()
+        let blocks =
+            Vec::from_iter(newest_first.take_while(|it| it.message.slot >= request.start_slot));
+        let host = &self.hosts[index];
+        let blocks = blocks.into_iter().rev().take_while(|it| host.serves_slot(it.message.slot));
+        let encode_block = |mut block: Arc<SignedBeaconBlock>| {
+            if Some(block.message.slot) == host.forged_slot {
+                Arc::make_mut(&mut block).signature = Default::default();
+            }
+            block.as_ssz_bytes()
+        };
+        let blocks = blocks.take(request.max_count.min(256) as usize);
+        Vec::from_iter(blocks.map(encode_block)).as_ssz_bytes().into()
     }
 }
