@@ -14,6 +14,7 @@ mod hosts;
 mod joins;
 mod latency;
 pub mod ledger;
+mod old_reads;
 mod pauses;
 mod peer_graph;
 pub mod proof;
@@ -170,6 +171,7 @@ pub fn check_run(run: &Run) -> Report {
         convergence::check_convergence,
         restarts::check_restarts,
         signatures::check_signatures,
+        old_reads::check_old_reads,
         usage::check_usage,
         duties::check_vote_times,
         joins::check_joins,

@@ -98,6 +98,7 @@ pub enum Observation {
     /// The connected peers that are honest nodes, as indices into the plan's processes.
     Peers(Vec<usize>),
     LightClients(Box<ClientSample>),
+    OldRead(Box<OldRead>),
     /// The node has taken the operation with this tag into its pool.
     OperationSubmitted(Tag),
     Ledger(Box<super::ledger::LedgerSample>),
@@ -226,6 +227,20 @@ pub struct VoteSample {
     pub source_epoch: Epoch,
     pub target_epoch: Epoch,
     pub data_tag: Tag,
+}
+
+/// A read of an old block or payload, with its repetitions.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OldRead {
+    pub kind: crate::devnet::scenario::OldReadKind,
+    pub is_cold: bool,
+    pub slot: Slot,
+    /// `None` if no answer came.
+    pub latency_ms: Option<f64>,
+    pub payload_bytes: usize,
+    pub is_not_found: bool,
+    /// Whether the answer differs from the slot's record.
+    pub is_wrong: bool,
 }
 
 /// One slot of light-client traffic.

@@ -12,6 +12,7 @@ use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tokio::task::JoinSet;
 
+use super::old_reads::OldReader;
 use super::plan::Plan;
 use super::recorder::RecordSink;
 use crate::checker::Distribution;
@@ -21,7 +22,7 @@ use crate::checker::record::{ClientSample, HistoryProbe, Observation};
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const HISTORY_CLIENT_COUNT: u32 = 16;
 /// A prime that scatters the ranks of the Zipf distribution over the history.
-const RANK_STRIDE: u64 = 1_000_000_007;
+pub(super) const RANK_STRIDE: u64 = 1_000_000_007;
 
 #[derive(Default)]
 struct ClientTotals {
@@ -58,6 +59,11 @@ impl LightClients {
         }
         for _ in 0..load.streams {
             tasks.spawn(clients.clone().read_events());
+        }
+        for load in load.old_reads {
+            let (plan, client, sink) =
+                (clients.plan.clone(), clients.client.clone(), clients.sink.clone());
+            tasks.spawn(OldReader { plan, load, client, sink }.run(clients.start_time));
         }
         let history_client_count = load.history_requests_per_s.min(HISTORY_CLIENT_COUNT);
         let ranks = Zipf::new(clients.plan.scenario.history_slots as f64, load.zipf_exponent);

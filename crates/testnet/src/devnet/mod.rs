@@ -14,6 +14,7 @@ pub mod ledger;
 mod links;
 mod merge;
 pub mod observations;
+mod old_reads;
 pub mod plan;
 pub mod process;
 mod progress;

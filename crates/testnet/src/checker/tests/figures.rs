@@ -116,3 +116,23 @@ fn blocks_that_beat_their_bound_fail_the_run() {
     fixture.plan.topology.as_mut().unwrap().hosts[0].region = Region::Asia;
     fixture.assert_violates(Promise::Coverage, "the links did not take effect");
 }
+
+#[test]
+fn old_reads_give_latencies_and_a_wrong_one_is_a_violation() {
+    use crate::checker::record::OldRead;
+
+    let mut fixture = Fixture::new("");
+    let kind = crate::devnet::scenario::OldReadKind::Payload;
+    let read =
+        OldRead { kind, latency_ms: Some(900.0), payload_bytes: 2_000_000, ..Default::default() };
+    for read in [read, OldRead { is_not_found: true, ..read }, OldRead { latency_ms: None, ..read }]
+    {
+        fixture.add(1, 5.0, Observation::OldRead(read.into()));
+    }
+    let report = fixture.assert_passes();
+    let figure = report.figures["old_payload_zipf_base_ms"];
+    assert_eq!((figure.min.round(), figure.sample_count, figure.missing_count), (100.0, 2, 1));
+    assert_eq!((report.counts["old_reads_checked"], report.counts["old_reads_failed"]), (2, 1));
+    fixture.add(1, 6.0, Observation::OldRead(OldRead { is_wrong: true, ..read }.into()));
+    fixture.assert_violates(Promise::P4, "that its record refutes");
+}

@@ -59,6 +59,29 @@ pub struct LightClientLoad {
     pub history_requests_per_s: u32,
     /// The slot of rank `r` is requested in proportion to `r ^ -zipf_exponent`.
     pub zipf_exponent: f64,
+    pub old_reads: Vec<OldReadLoad>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OldReadKind {
+    #[default]
+    Block,
+    Payload,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OldReadLoad {
+    pub kind: OldReadKind,
+    pub per_s: f64,
+    /// The first and the last of the generated slots that are read.
+    pub slots: [u64; 2],
+    /// Without it the reads are cold: no slot is repeated before all have been read.
+    pub zipf_exponent: Option<f64>,
+    /// The run slot of the first read.
+    #[serde(default)]
+    pub start_slot: u64,
 }
 
 impl Default for PayloadLoad {
@@ -93,7 +116,13 @@ impl Default for Sites {
 
 impl Default for LightClientLoad {
     fn default() -> Self {
-        Self { pollers: 0, streams: 0, history_requests_per_s: 0, zipf_exponent: 1.0 }
+        Self {
+            pollers: 0,
+            streams: 0,
+            history_requests_per_s: 0,
+            zipf_exponent: 1.0,
+            old_reads: Vec::new(),
+        }
     }
 }
 
@@ -154,7 +183,10 @@ impl Sites {
 
 impl LightClientLoad {
     pub fn is_empty(&self) -> bool {
-        self.pollers == 0 && self.streams == 0 && self.history_requests_per_s == 0
+        self.pollers == 0
+            && self.streams == 0
+            && self.history_requests_per_s == 0
+            && self.old_reads.is_empty()
     }
 
     pub(super) fn validate(&self) -> anyhow::Result<()> {
@@ -163,7 +195,19 @@ impl LightClientLoad {
             counts.iter().all(|count| *count <= MAX_LIGHT_CLIENT_COUNT),
             "light_clients: each count must be at most {MAX_LIGHT_CLIENT_COUNT}"
         );
-        ensure!((0.0..=4.0).contains(&self.zipf_exponent), "zipf_exponent must be 0 to 4");
+        let exponents = self.old_reads.iter().filter_map(|load| load.zipf_exponent);
+        ensure!(
+            exponents.chain([self.zipf_exponent]).all(|it| (0.0..=4.0).contains(&it)),
+            "zipf_exponent must be 0 to 4"
+        );
+        for OldReadLoad { per_s, slots: [first_slot, last_slot], start_slot, .. } in &self.old_reads
+        {
+            ensure!((0.001..=10_000.0).contains(per_s), "old_reads: per_s must be 0.001 to 10000");
+            ensure!(
+                first_slot <= last_slot && *last_slot.max(start_slot) <= u32::MAX.into(),
+                "old_reads: slots must be an increasing pair, and like start_slot below 2^32"
+            );
+        }
         Ok(())
     }
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::class::{NodeClass, Role};
 pub use self::fault::{DiskState, Fault, FaultKind, KeysState, MIN_PROPOSAL_PAUSE_SLOTS};
 pub use self::ledger::{Ledger, OperationKind, OperationLoad};
-pub use self::load::{LightClientLoad, PayloadLoad, Sites, VoteLoad};
+pub use self::load::{LightClientLoad, OldReadKind, OldReadLoad, PayloadLoad, Sites, VoteLoad};
 use crate::generator::BUILDER_COUNT;
 
 const MAX_PROCESS_COUNT: usize = 20_000;
