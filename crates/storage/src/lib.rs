@@ -24,10 +24,10 @@ pub use disk::{
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{
-    BootClock, BootTime, CONSENT_FILE, KeyEntry, KeyFile, KeyState, KeyStore, KeysError,
-    LastCurrent, Machine, ManualBootClock, NodeRecord, ReportFence, SlashingProtection,
-    VALIDATOR_KEYS_FILE, ValidatorKey, VoteBounds, create_marker_directory, get_max_source_epoch,
-    json_file, write_consent,
+    BootClock, BootTime, CONSENT_FILE, FutureHistory, KeyEntry, KeyFile, KeyImport, KeyState,
+    KeyStore, KeysError, LastCurrent, Machine, ManualBootClock, NodeRecord, ReportFence,
+    SlashingProtection, VALIDATOR_KEYS_FILE, ValidatorKey, VoteBounds, check_history_time,
+    create_marker_directory, get_max_source_epoch, json_file, write_consent,
 };
 pub use payload_reader::{PAYLOAD_PIECE_BYTES, PayloadReader};
 pub use payloads::{

@@ -101,6 +101,28 @@ ssz_container! {
         pub message: Operation,
         pub signature: Signature,
     }
+
+    /// The Beacon API's form of an exit that one validator signs. The exit never expires.
+    #[derive(Copy)]
+    pub struct VoluntaryExit {
+        /// Selects the upgrade under which the signature is valid. The chain does not wait for it.
+        #[serde(with = "serde_utils::quoted_u64")]
+        pub epoch: Epoch,
+        #[serde(with = "serde_utils::quoted_u64")]
+        pub validator_index: u64,
+    }
+
+    pub struct SignedVoluntaryExit {
+        pub message: VoluntaryExit,
+        pub signature: Signature,
+    }
+}
+
+impl From<VoluntaryExit> for Operation {
+    fn from(exit: VoluntaryExit) -> Self {
+        let subjects = Subjects::new(Role::Validator, [exit.validator_index]).unwrap_or_default();
+        Self::from_subjects(Action::Exit(subjects), Epoch::MAX)
+    }
 }
 
 impl Deposit {

@@ -151,7 +151,7 @@ impl Node {
         self.duties.get_key_list()
     }
 
-    /// Returns the signer of the node's own keys, for `Signer::change_keys`.
+    /// Returns the signer of the node's own keys, for changes of them.
     pub fn get_signer_mut(&mut self) -> Result<&mut Signer, ProtocolError> {
         Ok(self.duties.get_signer_mut(&self.importer.chain)?)
     }

@@ -4,6 +4,7 @@
 //! the validators' messages seen on the network.
 
 mod duplicates;
+mod key_set;
 mod messages;
 mod outbox;
 mod signing;
@@ -18,6 +19,7 @@ use cassowary_types::{
 };
 
 use self::duplicates::DuplicateDetector;
+use self::key_set::KeyOrigins;
 pub use self::messages::*;
 use self::outbox::Outbox;
 pub use self::status::{KeyList, NotSigningReason, SigningStatus};
@@ -64,6 +66,7 @@ pub struct Signer {
     config: NetworkConfig,
     keys: SlashingProtection,
     key_list: Arc<KeyList>,
+    origins: KeyOrigins,
     detector: DuplicateDetector,
     outbox: Outbox,
     /// `None` while the node has no answer.
@@ -83,6 +86,7 @@ impl Signer {
         Self {
             config,
             key_list: Arc::new(KeyList::new(&keys)),
+            origins: KeyOrigins::new(&keys),
             keys,
             detector,
             outbox: Outbox::default(),
@@ -115,17 +119,6 @@ impl Signer {
         self.status_inputs = None;
     }
 
-    /// Applies `change`, which can add and remove keys, and makes the record durable on this thread.
-    pub fn change_keys<T>(
-        &mut self,
-        change: impl FnOnce(&mut SlashingProtection) -> T,
-    ) -> Result<T, StorageError> {
-        let result = change(&mut self.keys);
-        self.update_key_list();
-        self.commit_record()?;
-        Ok(result)
-    }
-
     /// See `SlashingProtection::assign_indices`.
     pub fn assign_indices(&mut self, find_index: impl Fn(&PublicKey) -> Option<ValidatorIndex>) {
         if self.keys.assign_indices(find_index) > 0 {
@@ -145,7 +138,13 @@ impl Signer {
         let resume_epoch =
             permit.last_lost_slot.map_or(0, |_| get_resume_epoch(permit.answer_slot));
         self.keys.observe_keys(&states, permit.last_lost_slot, resume_epoch);
+        let next_epoch = permit.last_lost_slot.map_or(0, |_| get_epoch(permit.answer_slot) + 1);
+        self.keys.observe_keys(&[KeyState::Imported], permit.last_lost_slot, next_epoch);
         self.update_key_list();
+        self.commit_fence(permit)
+    }
+
+    fn commit_fence(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
         if !self.keys.is_current() || permit.needs_fence {
             self.keys.commit_fence(permit.last_lost_slot)?;
         }
@@ -236,26 +235,8 @@ impl Signer {
             self.stop_duplicates(permit, slot);
             let last_lost_slot = Some(slot + MAX_CLOCK_LEAD_SLOTS);
             self.keys.observe_keys(&[KeyState::Added], last_lost_slot, get_resume_epoch(slot));
+            self.keys.observe_keys(&[KeyState::Imported], last_lost_slot, get_epoch(slot) + 1);
             self.keys.activate_observed_keys(get_epoch(slot));
-        }
-    }
-
-    /// Stops each key that another process signs with. If this process is too new to have observed its keys, and
-    /// the key has a record, the other process can have the whole record. All keys then stop.
-    fn stop_duplicates(&mut self, permit: SigningPermit, clock_slot: Slot) {
-        let is_active = |keys: &SlashingProtection, index| {
-            keys.get_vote_bounds(index).is_some_and(|bounds| bounds.state == KeyState::Active)
-        };
-        let is_new_process = get_epoch(clock_slot) < get_resume_epoch(permit.answer_slot);
-        let duplicates =
-            self.detector.take_duplicates(permit.last_lost_slot, |it| is_active(&self.keys, it));
-        for &(validator_index, slot) in &duplicates {
-            let stops_all = is_new_process && is_active(&self.keys, validator_index);
-            self.keys.mark_duplicate((!stops_all).then_some(validator_index));
-            self.duplicate_reason = Some(NotSigningReason::DuplicateKeys { validator_index, slot });
-        }
-        if !duplicates.is_empty() {
-            self.update_key_list();
         }
     }
 
@@ -284,7 +265,7 @@ impl Signer {
             _ if bounds.fence_source_epoch > source_epoch => {
                 NotSigningReason::Fence { source_epoch: bounds.fence_source_epoch }
             }
-            KeyState::Removed | KeyState::Added | KeyState::Observed => {
+            KeyState::Removed | KeyState::Added | KeyState::Imported | KeyState::Observed => {
                 NotSigningReason::NoSigningRecord { resume_epoch }
             }
             _ if epoch < first_vote_epoch => {

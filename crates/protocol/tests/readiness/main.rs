@@ -7,6 +7,7 @@ mod copies;
 mod duplicates;
 mod fence;
 mod history_gap;
+mod key_changes;
 mod late_launch;
 mod limits;
 mod lost_data;

@@ -216,6 +216,15 @@ impl Network {
         self.hosts[index].node.as_ref().unwrap()
     }
 
+    /// Returns the signer of host `index`, and its clock.
+    pub fn get_signer(
+        &mut self,
+        index: usize,
+    ) -> (&mut cassowary_protocol::signer::Signer, Timestamp) {
+        let now = self.read_clock(index);
+        (self.hosts[index].node.as_mut().unwrap().get_signer_mut().unwrap(), now)
+    }
+
     pub fn get_readiness(&self, index: usize) -> Readiness {
         self.get_node(index).get_readiness()
     }

@@ -34,10 +34,25 @@ pub fn create_placeholder(index: ValidatorIndex) -> Entry {
     entry
 }
 
-/// Returns the entry of each of `keys`, and the new table if `table` lacks one of them.
+/// Returns the entry of a key whose secret key the record has not seen. No placeholder has its fingerprint.
+pub fn create_public_entry(public_key: &PublicKey) -> Entry {
+    let mut entry = [u8::MAX; ENTRY_BYTES];
+    entry[..PUBLIC_KEY_BYTES].copy_from_slice(public_key.0.as_slice());
+    entry
+}
+
+/// Placeholders have no public key, and are left out.
+pub fn index_by_public_key(table: &[u8]) -> HashMap<PublicKey, u32> {
+    let public_keys = (0..count_entries(table)).map(|entry| get_public_key(table, entry));
+    public_keys.zip(0..).filter(|(public_key, _)| !public_key.0.is_zero()).collect()
+}
+
+/// Returns the entry of each of `keys`, and the new table if `table` lacks one of them. It derives their
+/// `public_keys` unless the caller has them.
 pub fn find_or_add_entries(
     table: &[u8],
     keys: &[(Option<ValidatorIndex>, SecretKey)],
+    public_keys: Option<&[PublicKey]>,
     scheme: SignatureScheme,
 ) -> (Vec<u32>, Option<Vec<u8>>) {
     let known = table.as_chunks::<ENTRY_BYTES>().0;
@@ -51,9 +66,11 @@ pub fn find_or_add_entries(
     let derive_key = |((_, key), entry): (&(_, SecretKey), &Option<u32>)| {
         entry.is_none().then(|| scheme.derive_public_key(key))
     };
-    let public_keys: Vec<_> = keys.par_iter().zip(&found).map(derive_key).collect();
-    let mut by_public_key: HashMap<PublicKey, u32> =
-        (0..known.len()).map(|entry| get_public_key(table, entry)).zip(0..).collect();
+    let public_keys: Vec<_> = match public_keys {
+        Some(public_keys) => public_keys.iter().copied().map(Some).collect(),
+        None => keys.par_iter().zip(&found).map(derive_key).collect(),
+    };
+    let mut by_public_key = index_by_public_key(table);
     let (mut new_table, mut entries) = (known.to_vec(), Vec::with_capacity(keys.len()));
     for (((index, secret_key), entry), public_key) in keys.iter().zip(found).zip(public_keys) {
         let Some(public_key) = public_key else {

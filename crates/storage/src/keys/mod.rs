@@ -6,6 +6,7 @@ mod files;
 mod frame;
 pub mod json_file;
 mod key_file;
+mod key_set;
 mod key_table;
 mod machine;
 mod marker;
@@ -26,6 +27,7 @@ use cassowary_types::{
 };
 
 pub use self::key_file::{KeyFile, VALIDATOR_KEYS_FILE};
+pub use self::key_set::{FutureHistory, KeyImport, check_history_time};
 pub use self::machine::{
     BootClock, BootTime, CONSENT_FILE, Machine, ManualBootClock, create_marker_directory,
     write_consent,

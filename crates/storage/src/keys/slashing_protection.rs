@@ -46,13 +46,13 @@ pub struct SlashingProtection {
     pub(super) store: RecordStore<SigningRecord>,
     scheme: SignatureScheme,
     /// Sorted by index.
-    keys: Vec<ValidatorKey>,
+    pub(super) keys: Vec<ValidatorKey>,
     /// The entry in the key table of each of `keys`.
-    entries: Vec<u32>,
+    pub(super) entries: Vec<u32>,
     /// The keys without a validator index, with their entries.
-    pending_keys: Vec<(SecretKey, u32)>,
+    pub(super) pending_keys: Vec<(SecretKey, u32)>,
     /// The lowest slots that are still free for a block and for a PTC vote.
-    next_block_slot: Slot,
+    pub(super) next_block_slot: Slot,
     next_ptc_slot: Slot,
 }
 
@@ -73,7 +73,7 @@ impl SlashingProtection {
             next_block_slot: next_slot,
             next_ptc_slot: next_slot,
         };
-        let is_present = protection.attach_keys(keys)?;
+        let is_present = protection.attach_keys(keys, None)?;
         for entry in (0..is_present.len()).filter(|entry| !is_present[*entry]) {
             protection.update_entry(entry, |bounds| bounds.mark_suspect(KeyState::Removed));
         }
@@ -84,13 +84,18 @@ impl SlashingProtection {
     }
 
     /// Adds `keys`, and returns for each entry of the table whether its key is now present.
-    fn attach_keys(&mut self, keys: Vec<KeyEntry>) -> Result<Vec<bool>, KeysError> {
+    pub(super) fn attach_keys(
+        &mut self,
+        keys: Vec<KeyEntry>,
+        public_keys: Option<&[PublicKey]>,
+    ) -> Result<Vec<bool>, KeysError> {
         let mut indices = Vec::from_iter(keys.iter().filter_map(|(index, _)| *index));
         indices.sort_unstable();
         if let Some(pair) = indices.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(KeysError::DuplicateValidator(pair[0]));
         }
-        let (entries, new_table) = find_or_add_entries(&self.store.table.bytes, &keys, self.scheme);
+        let (entries, new_table) =
+            find_or_add_entries(&self.store.table.bytes, &keys, public_keys, self.scheme);
         let table = new_table.as_ref().unwrap_or(&self.store.table.bytes);
         let mut is_present = vec![false; count_entries(table)];
         let pending_entries = self.pending_keys.iter().map(|(_, entry)| entry);
@@ -112,7 +117,7 @@ impl SlashingProtection {
         Ok(is_present)
     }
 
-    fn insert_keys(&mut self, new_keys: impl Iterator<Item = (KeyEntry, u32)>) {
+    pub(super) fn insert_keys(&mut self, new_keys: impl Iterator<Item = (KeyEntry, u32)>) {
         let mut keys = Vec::from_iter(self.keys.drain(..).zip(self.entries.drain(..)));
         for ((index, secret_key), entry) in new_keys {
             match index {
@@ -122,11 +127,6 @@ impl SlashingProtection {
         }
         keys.sort_by_key(|(key, _)| key.index);
         (self.keys, self.entries) = keys.into_iter().unzip();
-    }
-
-    /// Adds keys that can have signed elsewhere. They are pending until `assign_indices`.
-    pub fn add_keys(&mut self, secret_keys: Vec<SecretKey>) -> Result<(), KeysError> {
-        self.attach_keys(secret_keys.into_iter().map(|key| (None, key)).collect()).map(drop)
     }
 
     /// Yields the public keys that have no validator index yet.
@@ -195,7 +195,7 @@ impl SlashingProtection {
         }
     }
 
-    fn find_entry(&self, index: ValidatorIndex) -> Option<usize> {
+    pub(super) fn find_entry(&self, index: ValidatorIndex) -> Option<usize> {
         self.find_key_offset(index).map(|offset| self.entries[offset] as usize)
     }
 
@@ -221,7 +221,7 @@ impl SlashingProtection {
         self.pending_keys.iter().filter_map(|(_, entry)| table.get_bounds(*entry as usize))
     }
 
-    fn update_entry(&mut self, entry: usize, update: impl Fn(VoteBounds) -> VoteBounds) {
+    pub(super) fn update_entry(&mut self, entry: usize, update: impl Fn(VoteBounds) -> VoteBounds) {
         let table = &mut self.store.record.vote_bounds;
         let bounds = table.get_bounds(entry);
         let new_bounds = update(bounds.unwrap_or_default());
@@ -315,24 +315,27 @@ impl SlashingProtection {
         });
     }
 
-    /// Activates the keys whose observation has ended by `epoch`.
+    /// Activates the keys whose observation has ended by `epoch`. They can have proposed in any slot before that
+    /// end, so no key does from now on.
     pub fn activate_observed_keys(&mut self, epoch: Epoch) {
-        self.update_groups(|bounds| match bounds.state {
-            KeyState::Observed if bounds.min_target_epoch <= epoch => {
-                VoteBounds { state: KeyState::Active, ..bounds }
-            }
-            _ => bounds,
+        let has_ended = |bounds: &VoteBounds| {
+            bounds.state == KeyState::Observed && bounds.min_target_epoch <= epoch
+        };
+        let ended_groups = self.iter_groups().map(|(bounds, _)| bounds).filter(has_ended);
+        let Some(end_epoch) = ended_groups.map(|it| it.min_target_epoch).max() else { return };
+        let end_slot = end_epoch.saturating_mul(SLOTS_PER_EPOCH);
+        end_slot.checked_sub(1).into_iter().for_each(|slot| self.reserve_slot(slot));
+        self.next_block_slot = self.next_block_slot.max(end_slot);
+        self.update_groups(|bounds| match has_ended(&bounds) {
+            true => VoteBounds { state: KeyState::Active, ..bounds },
+            false => bounds,
         });
     }
 
-    /// States that another process signs with the key of `index`, or with every key for `None`.
-    pub fn mark_duplicate(&mut self, index: Option<ValidatorIndex>) {
-        let mark = |bounds: VoteBounds| bounds.mark_suspect(KeyState::Duplicate);
-        match index {
-            Some(index) => {
-                self.find_entry(index).into_iter().for_each(|it| self.update_entry(it, mark))
-            }
-            None => _ = self.update_groups(mark),
+    /// States that another process signs with the key of `index`.
+    pub fn mark_duplicate(&mut self, index: ValidatorIndex) {
+        if let Some(entry) = self.find_entry(index) {
+            self.update_entry(entry, |bounds| bounds.mark_suspect(KeyState::Duplicate));
         }
     }
 }

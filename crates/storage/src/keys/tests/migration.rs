@@ -61,9 +61,9 @@ fn migration_keeps_the_floor_and_the_bounds_of_every_key_whichever_write_fails()
 
         // Key 4 was absent during the migration.
         let KeyStore { node, validators: mut store, .. } = open_with_keys(&disk, create_keys(5));
+        assert!(!store.claim_block(199) && store.claim_block(200));
         activate_keys(&mut store, None);
         assert_eq!(node.get_finality_floor(), Some(create_checkpoint(3)));
-        assert!(!store.claim_block(199) && store.claim_block(200));
         for (source_epoch, target_epoch, expected) in [(3, 6, 3), (3, 7, 3), (4, 8, 5)] {
             let granted =
                 store.claim_votes(&create_vote(source_epoch, target_epoch), &[0, 1, 2, 3, 4]);

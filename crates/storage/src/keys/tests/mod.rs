@@ -1,3 +1,4 @@
+mod key_set;
 mod migration;
 mod rollback;
 
@@ -262,9 +263,9 @@ fn a_record_belongs_to_its_key_whatever_its_index() {
 fn a_key_that_is_added_at_run_time_is_suspect_alone() {
     let disk = MemoryDisk::default();
     let (mut store, keys) = (create_store(&disk), create_keys(5));
-    let result = store.add_keys(vec![keys[4].secret_key.clone(), keys[0].secret_key.clone()]);
-    assert!(matches!(result, Err(KeysError::DuplicateKey(_))) && store.get_pending_count() == 0);
-    store.add_keys(vec![keys[4].secret_key.clone()]).unwrap();
+    let imports = [4, 0, 4].map(|index| key_set::create_import(&keys[index], None));
+    assert_eq!(store.import_keys(&imports), [true, false, false]);
+    assert_eq!(store.get_pending_count(), 1);
     store.assign_indices(|_| Some(4));
     assert_eq!(store.claim_votes(&create_vote(0, 2), &[3, 4]), [3]);
     activate_keys(&mut store, Some(64));
