@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use cassowary_network::Network;
 use cassowary_protocol::history::HistoryProgress;
+use cassowary_protocol::signer::SigningStatus;
 use cassowary_protocol::{ChainSnapshot, Readiness};
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -27,6 +28,17 @@ pub struct StatusReader {
     history: HistoryReader,
     history_progress: tokio::sync::watch::Receiver<HistoryProgress>,
     network: Network,
+}
+
+impl From<SigningStatus> for ValidatorStatus {
+    fn from(signing: SigningStatus) -> Self {
+        Self {
+            count: signing.validator_count as u64,
+            not_signing_count: signing.not_signing_count as u64,
+            reason: signing.reason.map(|reason| reason.get_name().into()),
+            description: signing.reason.map(|reason| reason.to_string()),
+        }
+    }
 }
 
 impl StatusReader {
@@ -63,12 +75,7 @@ impl StatusReader {
             finalized: snapshot.map(|snapshot| snapshot.finalized.checkpoint),
             stored_finalized: chain.stored_finalized,
             history: self.read_history_status(),
-            validators: ValidatorStatus {
-                count: signing.validator_count as u64,
-                not_signing_count: signing.not_signing_count as u64,
-                reason: signing.reason.map(|reason| reason.get_name().into()),
-                description: signing.reason.map(|reason| reason.to_string()),
-            },
+            validators: signing.into(),
             signature_scheme: self.config.signature_scheme,
             signatures_forgeable: self.config.signature_scheme == SignatureScheme::StandIn,
             peer_count,

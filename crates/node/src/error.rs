@@ -45,6 +45,13 @@ pub enum NodeError {
     NetworkStopped,
     #[error("cannot bind the API to {address}: {cause}")]
     ApiAddress { address: SocketAddr, cause: std::io::Error },
+    #[error("cannot listen on {address}: {cause}")]
+    SignerAddress { address: SocketAddr, cause: std::io::Error },
+    #[error(
+        "the keys directory {0} has validator keys, and --signer is set; give that directory to the signer, and \
+         this node another one"
+    )]
+    KeysBesideSigner(PathBuf),
     #[error("cannot install the metrics recorder: {0}")]
     Metrics(#[from] metrics_exporter_prometheus::BuildError),
     #[error("cannot use the checkpoint from {origin}")]

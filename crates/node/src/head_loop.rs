@@ -11,6 +11,7 @@ use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, EventSender, ForkChoiceDump, NodeEvent, Query};
 use cassowary_network::{Channel, DeadlineTimer, DeferrableWaker, defer_wakeups};
 use cassowary_protocol::duties::get_bid_parents;
+use cassowary_protocol::signer::SignerEvent;
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError};
 use cassowary_storage::DiskJob;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic};
@@ -20,6 +21,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::gossip_events::GossipEvents;
 use crate::history::HistoryHandle;
 use crate::memory::resize_memory_budget;
+use crate::signer::SignerLink;
 use crate::{Clock, NodeError};
 
 /// Timers run on the monotonic clock, so the loop also wakes to notice a changed system clock.
@@ -37,6 +39,9 @@ pub struct HeadLoop {
 /// Connects the node to the network, history and API threads.
 pub struct HeadChannels {
     network: Channel,
+    pub signer: Option<SignerLink>,
+    /// Like `received_event`.
+    received_signer_event: Option<SignerEvent>,
     history: HistoryHandle,
     chain_status: Arc<ArcSwap<ChainStatus>>,
     event_sender: EventSender,
@@ -63,6 +68,8 @@ impl HeadChannels {
         let (step_time, received_event, unsent_commands) = Default::default();
         Self {
             network,
+            signer: None,
+            received_signer_event: None,
             history,
             chain_status,
             event_sender,
@@ -125,6 +132,9 @@ impl HeadLoop {
                     self.channels.network.events.poll_recv(&mut event_waker.wrap_context(context))
                 }) => {
                     self.channels.received_event = Some(event.ok_or(NodeError::NetworkStopped)?);
+                }
+                Some(event) = async { self.channels.signer.as_mut()?.events.recv().await } => {
+                    self.channels.received_signer_event = Some(event);
                 }
                 () = self.channels.disk_job_ended.notified() => {}
                 Some(query) = self.query_receiver.recv() => self.handle_query(query).await?,
@@ -205,6 +215,15 @@ impl Driver for HeadChannels {
             }
         });
         Ok(())
+    }
+
+    fn take_signer_event(&mut self) -> Option<SignerEvent> {
+        self.received_signer_event.take().or_else(|| self.signer.as_mut()?.events.try_recv().ok())
+    }
+
+    fn send_to_signer(&mut self, frame: Vec<u8>) {
+        // The queue is full only if the signer reads nothing, and the connection then times out.
+        self.signer.as_ref().map(|signer| signer.frames.try_send(frame));
     }
 
     fn start_disk_job(&mut self, job: DiskJob) {

@@ -35,10 +35,12 @@ pub fn open_keys_directory(
     let key_file = KeyFile::open(keys_directory, config, keys_password.as_ref())?;
     if !key_file.exists() {
         let key_file = key_file.get_path().into();
-        if let Some(Note { keys_directory: last_directory, .. }) = last_note {
+        if let (Some(Note { keys_directory: last_directory, .. }), None) =
+            (&last_note, &options.signer)
+        {
             return Err(NodeError::KeysDirectoryChanged {
                 key_file,
-                last_directory,
+                last_directory: last_directory.clone(),
                 note: note_path,
             });
         }

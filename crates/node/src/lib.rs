@@ -15,6 +15,7 @@ mod options;
 mod priority;
 mod rules;
 mod runtime;
+pub mod signer;
 mod state_archive;
 pub mod state_file;
 mod status_line;

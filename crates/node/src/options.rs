@@ -22,6 +22,8 @@ pub struct NodeOptions {
     pub keys_directory: PathBuf,
     /// Of the key file in `keys_directory`, if that is encrypted.
     pub keys_password: Option<Password>,
+    /// The separate signer of a node without validator keys.
+    pub signer: Option<crate::signer::SignerLinkOptions>,
     pub checkpoint: Option<Checkpoint>,
     /// The anchor file of `checkpoint`, which then is not downloaded.
     pub checkpoint_source: Option<crate::CheckpointSource>,

@@ -31,6 +31,7 @@ use crate::keys_directory::open_keys_directory;
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
 use crate::rules::{adopt_schedule, read_trusted_epoch, record_trust};
+use crate::signer::SignerLink;
 use crate::state_archive::{open_state_archive, start_extending_archive};
 use crate::status_line::log_status_lines;
 use crate::vote_metrics::VoteMetrics;
@@ -226,6 +227,9 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let metrics = PrometheusBuilder::new().install_recorder()?;
     let mut stores = open_stores(&options, &environment)?;
     let keys = open_keys_directory(&options, &environment)?;
+    if options.signer.is_some() && !keys.validators.is_empty() {
+        return Err(NodeError::KeysBesideSigner(options.keys_directory));
+    }
     adopt_schedule(&options, &stores.chain, keys.get_finality_floor())?;
     let history_reader = stores.history.get_reader();
     stores.chain =
@@ -289,6 +293,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         let start_options = StartOptions {
             uptime: start_time.elapsed(),
             is_evidence_waived: options.is_evidence_waived,
+            has_signer: options.signer.is_some(),
             trusted_epoch: read_trusted_epoch(&options, read_epoch()),
         };
         let mut node =
@@ -306,7 +311,9 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
-        let channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender);
+        let mut channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender);
+        let signer = options.signer.clone().map(|signer| SignerLink::start(signer, config.clone()));
+        channels.signer = signer.transpose()?;
         HeadLoop { node, clock, channels, query_receiver }.run().await
     };
     tokio::select! {

@@ -8,6 +8,7 @@ mod history;
 mod keys;
 mod light_client;
 mod node;
+mod signer;
 #[cfg(feature = "testing")]
 mod testing;
 mod upgrade;
@@ -17,6 +18,8 @@ mod wallet;
 pub enum Command {
     /// Runs a node.
     Node(Box<node::Arguments>),
+    /// Holds validator keys, and signs for several nodes.
+    Signer(signer::Arguments),
     /// Creates a new network's configuration, genesis state and keys.
     Genesis(genesis::Arguments),
     /// Schedules a change of the chain's version or parameters.
@@ -50,7 +53,7 @@ impl Command {
     /// Returns whether the command has deadlines in each slot.
     pub fn is_real_time(&self) -> bool {
         match self {
-            Self::Node(_) | Self::Builder(_) => true,
+            Self::Node(_) | Self::Signer(_) | Self::Builder(_) => true,
             #[cfg(feature = "testing")]
             Self::Testing(testing::Command::DevnetNode(_) | testing::Command::DevnetBuilder(_)) => {
                 true
@@ -63,6 +66,7 @@ impl Command {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(arguments) => node::run(*arguments),
+        Command::Signer(arguments) => signer::run(arguments),
         Command::Genesis(arguments) => genesis::run(arguments),
         Command::Upgrade(command) => upgrade::run(command),
         Command::Keys(command) => keys::run(command),

@@ -9,6 +9,7 @@ use cassowary_api::client::ApiClient;
 use cassowary_network::PeerAddress;
 use cassowary_network::limits::DEFAULT_TARGET_PEER_COUNT;
 use cassowary_node::history::DownloadOrder;
+use cassowary_node::signer::{SignerLinkOptions, SignerToken};
 use cassowary_node::{CheckpointSource, Environment, NodeOptions, run_node};
 use cassowary_storage::PayloadRetention;
 use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
@@ -45,6 +46,12 @@ pub struct Arguments {
     keys_dir: PathBuf,
     #[command(flatten)]
     keys_password: KeysPassword,
+    /// The `cassowary signer` that has this node's validator keys. --keys-dir then has none.
+    #[arg(long, value_name = "HOST:PORT", requires = "signer_token_file", value_parser = parse_signer_address)]
+    signer: Option<String>,
+    /// The secret that this node shares with --signer.
+    #[arg(long, value_name = "FILE", requires = "signer")]
+    signer_token_file: Option<PathBuf>,
     /// A trusted finalized checkpoint to join from [default: genesis].
     #[arg(long, value_name = "ROOT:EPOCH")]
     checkpoint: Option<Checkpoint>,
@@ -110,6 +117,13 @@ pub struct Arguments {
     download_limit: Option<f64>,
 }
 
+fn parse_signer_address(text: &str) -> Result<String, &'static str> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<std::num::NonZeroU16>().is_ok()
+    });
+    is_valid.then(|| text.into()).ok_or("expected HOST:PORT")
+}
+
 impl Arguments {
     pub fn into_options(self) -> anyhow::Result<NodeOptions> {
         for (name, limit) in [("upload", self.upload_limit), ("download", self.download_limit)] {
@@ -123,12 +137,18 @@ impl Arguments {
             !self.state_archive || self.history_slots.0.is_none(),
             "--state-archive needs every block, so it excludes --history-slots"
         );
+        let signer_token =
+            self.signer_token_file.as_deref().map(SignerToken::read_file).transpose()?;
         Ok(NodeOptions {
             config: NetworkConfig::load(&self.network)?,
             genesis_file: self.network.parent().unwrap_or(Path::new(".")).join(GENESIS_FILE),
             data_directory: self.data_dir,
             keys_directory: self.keys_dir,
             keys_password: self.keys_password.read_password()?,
+            signer: self
+                .signer
+                .zip(signer_token)
+                .map(|(address, token)| SignerLinkOptions { address, token }),
             checkpoint: self.checkpoint,
             checkpoint_source: (self.checkpoint_file.map(CheckpointSource::File))
                 .or(self.checkpoint_url.map(CheckpointSource::Api)),

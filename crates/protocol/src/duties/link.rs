@@ -1,4 +1,4 @@
-//! The node's side of its signer.
+//! A node's signer: that of its own keys, or a separate one.
 
 use std::sync::Arc;
 
@@ -8,14 +8,16 @@ use cassowary_types::{Epoch, Slot, Timestamp, ValidatorIndex};
 use crate::chain::Chain;
 use crate::readiness::get_source_epoch;
 use crate::signer::{
-    BlockInputs, BlockInputsRequest, KeyList, SignRequest, SignedMessage, Signer, SigningPermit,
-    SigningStatus,
+    BlockInputs, BlockInputsRequest, KeyList, SignRequest, SignedMessage, Signer, SignerClient,
+    SigningPermit, SigningStatus,
 };
 use crate::votes::LocalSigners;
 
 #[derive(Debug)]
 pub struct SignerLink {
+    /// It has no key if there is a `remote`.
     pub local: Signer,
+    pub remote: Option<SignerClient>,
     /// The number of registered keys, and the local keys, after the last `assign_indices`.
     lookup_inputs: (usize, Arc<KeyList>),
 }
@@ -34,28 +36,29 @@ impl SignerLink {
         if let Some((slot, _)) = chain.iter_blocks(1).next_back() {
             local.ignore_signatures_until(slot + 1);
         }
-        let mut link = Self { local, lookup_inputs: Default::default() };
+        let mut link = Self { local, remote: None, lookup_inputs: Default::default() };
         link.assign_indices(chain);
         link.update_status(chain, 0);
         Ok(link)
     }
 
     pub fn get_key_list(&self) -> &Arc<KeyList> {
-        self.local.get_key_list()
+        self.remote.as_ref().map_or(self.local.get_key_list(), SignerClient::get_key_list)
     }
 
     pub fn get_status(&self) -> SigningStatus {
-        self.local.get_status()
+        self.remote.as_ref().map_or(self.local.get_status(), SignerClient::get_status)
     }
 
     /// Gives the pending keys that the registry lists their indices.
     fn assign_indices(&mut self, chain: &Chain) {
         let registered_keys = chain.get_registry().get_validator_keys();
         let (registered_count, key_list) = &self.lookup_inputs;
-        if *registered_count != registered_keys.len() || !Arc::ptr_eq(key_list, self.get_key_list())
+        if *registered_count != registered_keys.len()
+            || !Arc::ptr_eq(key_list, self.local.get_key_list())
         {
             self.local.assign_indices(|key| registered_keys.find(key)?.try_into().ok());
-            self.lookup_inputs = (registered_keys.len(), self.get_key_list().clone());
+            self.lookup_inputs = (registered_keys.len(), self.local.get_key_list().clone());
         }
     }
 
@@ -77,19 +80,25 @@ impl SignerLink {
         }
         self.finish_source_jobs(chain)?;
         self.local.grant_permit(permit)?;
-        Ok(!self.local.get_keys().is_empty())
+        self.remote.iter_mut().for_each(|remote| remote.has_answer = true);
+        Ok(self.has_keys())
     }
 
     pub fn revoke_permit(&mut self, chain: &Chain) {
         if self.local.get_permit().is_some() {
             self.local.revoke_permit();
+            self.remote.iter_mut().for_each(|remote| remote.has_answer = false);
             self.update_status(chain, 0);
         }
     }
 
+    fn has_keys(&self) -> bool {
+        self.remote.is_some() || !self.local.get_keys().is_empty()
+    }
+
     /// Like `Chain::sync_sources`. A record without keys has no source.
     pub fn sync_sources(&self, chain: &Chain, end_epoch: Epoch) -> bool {
-        self.local.get_keys().is_empty() || chain.sync_sources(end_epoch)
+        !self.has_keys() || chain.sync_sources(end_epoch)
     }
 
     /// Makes the blocks that justify the record's sources durable on this thread.
@@ -101,8 +110,12 @@ impl SignerLink {
     }
 
     /// Takes the local validators' `messages` that the node has verified since the last call, and
-    /// its view at the clock's `slot`. Call it before `send_request`.
-    pub fn observe_network(&mut self, messages: LocalSigners, chain: &Chain, slot: Slot) {
+    /// its view at `now`. Call it before `send_request`.
+    pub fn observe_network(&mut self, messages: LocalSigners, chain: &Chain, now: Timestamp) {
+        if let Some(remote) = &mut self.remote {
+            return remote.observe_network(messages, chain, now);
+        }
+        let slot = chain.get_config().get_slot_at(now);
         self.assign_indices(chain);
         self.local.observe_signatures(messages);
         self.local.advance_to_slot(slot);
@@ -110,27 +123,37 @@ impl SignerLink {
     }
 
     pub fn may_sign_slot(&self, slot: Slot) -> bool {
-        self.local.may_sign_slot(slot)
+        match &self.remote {
+            Some(remote) => remote.has_answer && remote.is_attached(),
+            None => self.local.may_sign_slot(slot),
+        }
     }
 
     /// Returns whether a request should name the validator `index`.
     pub fn may_sign(&self, index: ValidatorIndex) -> bool {
-        self.local.get_keys().may_sign(index)
+        match &self.remote {
+            Some(remote) => remote.has_key(index),
+            None => self.local.get_keys().may_sign(index),
+        }
     }
 
-    /// See `Signer::is_probe_slot`.
+    /// See `Signer::is_probe_slot`. A separate signer delays the vote itself.
     pub fn is_probe_slot(&mut self, slot: Slot) -> bool {
-        self.local.is_probe_slot(slot)
+        self.remote.is_none() && self.local.is_probe_slot(slot)
     }
 
     pub fn send_request(&mut self, request: SignRequest, clock_slot: Slot) {
-        // A restart repeats requests, and the status names every other cause of a refusal.
-        _ = self.local.sign_request(request, clock_slot);
+        match &mut self.remote {
+            Some(remote) => remote.send_request(request),
+            // A restart repeats requests, and the status names every other cause of a refusal.
+            None => _ = self.local.sign_request(request, clock_slot),
+        }
     }
 
     /// Returns the result of `request` if `take_message` has not yet taken it.
     pub fn find_block_inputs(&self, request: BlockInputsRequest) -> Option<Arc<BlockInputs>> {
-        self.local.iter_messages().find_map(|message| match message {
+        let remote_messages = self.remote.iter().flat_map(SignerClient::iter_messages);
+        self.local.iter_messages().chain(remote_messages).find_map(|message| match message {
             SignedMessage::BlockInputs(inputs) if inputs.request == request => Some(inputs.clone()),
             _ => None,
         })
@@ -142,6 +165,6 @@ impl SignerLink {
     }
 
     pub fn take_message(&mut self) -> Option<SignedMessage> {
-        self.local.take_message()
+        self.local.take_message().or_else(|| self.remote.as_mut()?.take_message())
     }
 }

@@ -20,9 +20,10 @@ use self::voting::Voter;
 use crate::chain::{Chain, LookupError, SyncMode};
 use crate::signer::{
     BlockInputsRequest, KeyList, MAX_OVERDUE_SLOT_COUNT, SignRequest, SignedMessage, Signer,
+    SignerClient, SignerEvent,
 };
 pub use crate::signer::{FenceEvidence, NotSigningReason, Proposal, SigningPermit, SigningStatus};
-use crate::votes::Pools;
+use crate::votes::{GossipOutcome, Pools};
 
 /// Twelfths of a slot after which validators vote without the slot's block.
 pub(crate) const VOTE_DEADLINE_TWELFTHS: u32 = 3;
@@ -81,6 +82,8 @@ pub struct Duties {
     pub(crate) paused_slots: Vec<Range<Slot>>,
     /// The slots of the last downtime, until their votes have been signed.
     missed_slots: Range<Slot>,
+    /// The slot in which the node has lost its separate signer.
+    detached_slot: Option<Slot>,
     /// The keys that the pools know.
     registered_keys: Arc<KeyList>,
 }
@@ -99,10 +102,38 @@ impl Duties {
             progress: SlotProgress::default(),
             paused_slots: Vec::new(),
             missed_slots: 0..0,
+            detached_slot: None,
             registered_keys: Arc::default(),
         };
         duties.register_validators(pools);
         Ok(duties)
+    }
+
+    /// Makes a separate signer sign the duties. Call it before any other method, on a node without keys.
+    pub fn use_separate_signer(&mut self) {
+        self.signer.remote = Some(SignerClient::default());
+    }
+
+    pub fn has_separate_signer(&self) -> bool {
+        self.signer.remote.is_some()
+    }
+
+    pub fn handle_signer_event(&mut self, event: SignerEvent, now: Timestamp) {
+        let Some(remote) = &mut self.signer.remote else { return };
+        let (was_attached, slot) = (remote.is_attached(), self.config.get_slot_at(now));
+        remote.handle_event(event);
+        if was_attached && !remote.is_attached() {
+            // The requests of the slot can be lost. They are repeated, and the votes are then cast late.
+            (self.detached_slot, self.progress) = (Some(slot), SlotProgress::default());
+        } else if let Some(first_slot) = self.detached_slot.take_if(|_| remote.is_attached()) {
+            self.missed_slots = self.missed_slots.clone().min().unwrap_or(first_slot)..slot;
+        }
+    }
+
+    /// Returns what the separate signer has to receive, if `may_write_record`.
+    pub fn take_signer_frame(&mut self, chain: &Chain, now: Timestamp) -> Option<Vec<u8>> {
+        let may_send = self.has_separate_signer() && self.may_write_record(chain, now);
+        self.signer.remote.as_mut().filter(|_| may_send)?.take_frame()
     }
 
     /// Tells `pools` which validators are local.
@@ -194,8 +225,7 @@ impl Duties {
         now: Timestamp,
         commands: &mut Vec<NetworkCommand>,
     ) -> Result<Option<Proposal>, StorageError> {
-        let slot = self.config.get_slot_at(now);
-        self.signer.observe_network(pools.take_local_signers(), chain, slot);
+        self.signer.observe_network(pools.take_local_signers(), chain, now);
         if !Arc::ptr_eq(&self.registered_keys, self.get_key_list()) {
             self.register_validators(pools);
         }
@@ -241,13 +271,16 @@ impl Duties {
                 SignedMessage::SyncVote(vote) => (Topic::SyncVote, vote.as_ssz_bytes()),
                 SignedMessage::PtcVote(vote) => (Topic::PtcVote, vote.as_ssz_bytes()),
             };
-            match &message {
+            let outcome = match &message {
                 SignedMessage::Vote(vote) => {
                     pools.add_local_vote(chain, vote.subnet, &vote.attestation, now)?
                 }
                 _ => pools.handle_gossip(chain, topic, &bytes, now)?,
             };
-            commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
+            // Another node of a separate signer can have asked for an invalid message.
+            if outcome == GossipOutcome::Accept || !self.has_separate_signer() {
+                commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
+            }
         }
         Ok(None)
     }

@@ -94,7 +94,10 @@ impl Node {
         let rules = RulesMonitor::new(&chain, options.trusted_epoch.max(floor_epoch), now)?;
         let mut pools = Pools::new();
         let (readiness, keys) = ReadinessMachine::new(&chain, keys, options, now);
-        let duties = Duties::new(&chain, &mut pools, keys, now)?;
+        let mut duties = Duties::new(&chain, &mut pools, keys, now)?;
+        if options.has_signer {
+            duties.use_separate_signer();
+        }
         let (mut subscriptions, mut commands) = (Subscriptions::default(), Vec::new());
         subscriptions.update_topics(&mut chain, pools.get_local_validators(), &mut commands);
         Ok(Self {
@@ -410,7 +413,8 @@ impl Node {
                 [(Topic::Block, proposal.block.as_ssz_bytes())].into_iter().chain(envelope)
             {
                 let admission = self.submit(topic, bytes.into(), now)?;
-                if admission != Admission::Accepted {
+                // A separate signer also sends the blocks of its other nodes, and repeats them.
+                if admission != Admission::Accepted && !self.duties.has_separate_signer() {
                     tracing::error!(
                         ?topic,
                         ?admission,

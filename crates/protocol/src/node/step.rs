@@ -7,6 +7,7 @@ use cassowary_types::p2p::{NetworkCommand, NetworkEvent};
 use super::Node;
 use crate::ProtocolError;
 use crate::chain::ChainEvent;
+use crate::signer::SignerEvent;
 
 /// Connects a node to its network, its disks and its clients.
 pub trait Driver {
@@ -20,6 +21,14 @@ pub trait Driver {
         node: &Node,
         commands: Vec<NetworkCommand>,
     ) -> Result<(), Self::Error>;
+
+    /// Like `take_event`, for the connection of a node with `StartOptions::has_signer`.
+    fn take_signer_event(&mut self) -> Option<SignerEvent> {
+        None
+    }
+
+    /// Sends `frame` on that connection.
+    fn send_to_signer(&mut self, _frame: Vec<u8>) {}
 
     /// Runs `job` without blocking the caller or another job, and then causes a `Node::run_step`. A
     /// node has at most one unfinished job in each of its queues.
@@ -42,6 +51,9 @@ impl Node {
         self.handle_batch(std::iter::from_fn(|| driver.take_event()), &read_clock)?;
         // The head is reported before duties run, since signing takes time.
         self.flush_outputs(driver)?;
+        while let Some(event) = driver.take_signer_event() {
+            self.duties.handle_signer_event(event, read_clock());
+        }
         self.poll(read_clock())?;
         self.flush_outputs(driver)
     }
@@ -49,6 +61,11 @@ impl Node {
     /// Sends the commands first, so that a block or payload is forwarded before it is imported.
     pub fn flush_outputs<D: Driver>(&mut self, driver: &mut D) -> Result<(), D::Error> {
         self.get_chain().get_store().check_table().map_err(ProtocolError::from)?;
+        if let Some(frame) =
+            self.duties.take_signer_frame(&self.importer.chain, self.last_call_time)
+        {
+            driver.send_to_signer(frame);
+        }
         let commands = self.take_commands();
         driver.send_commands(self, commands)?;
         self.start_disk_jobs(driver);

@@ -23,13 +23,13 @@ use cassowary_types::{PayloadStatus, Slot, Timestamp, get_start_slot};
 
 use self::clock_drift::ClockDrift;
 use self::evidence::{Evidence, is_evidence};
-pub(crate) use self::fence::get_source_epoch;
-use self::fence::{Quorum, awaits_quorum, get_max_finalized_epoch, predict_finalized_epoch};
+use self::fence::{Quorum, get_max_finalized_epoch, predict_finalized_epoch};
+pub(crate) use self::fence::{awaits_quorum, get_head_justified_epoch, get_source_epoch};
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-use self::restart::Clocks;
+pub(crate) use self::restart::Clocks;
 use self::wait::Wait;
 use crate::chain::Chain;
 use crate::duties::{FenceEvidence, SigningPermit};
@@ -46,6 +46,8 @@ pub struct StartOptions {
     pub is_evidence_waived: bool,
     /// The trust period counts from this epoch, unless the finalized checkpoint or the floor is newer.
     pub trusted_epoch: cassowary_types::Epoch,
+    /// Whether a separate signer has the node's validator keys.
+    pub has_signer: bool,
 }
 
 #[derive(Debug)]
@@ -123,7 +125,7 @@ impl ReadinessMachine {
         options: StartOptions,
         now: Timestamp,
     ) -> (Self, SlashingProtection) {
-        let is_new_node = store.is_new();
+        let is_new_node = store.is_new() && !options.has_signer;
         let KeyStore { node: record, validators: keys, .. } = store;
         let clocks = Clocks { system_time: now, boot_time: record.read_boot_time() };
         let start = clocks.subtract(options.uptime);

@@ -60,16 +60,40 @@ pub enum SignRequest {
     Reservation(Slot),
 }
 
+/// The kind of a request, and of its results.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Duty {
+    BlockInputs,
+    Block,
+    Vote,
+    SyncVote,
+    PtcVote,
+    Reservation,
+}
+
+impl Duty {
+    /// Returns whether a separate signer signs only one request of this kind in a slot.
+    pub(super) fn has_one_result(self) -> bool {
+        !matches!(self, Self::BlockInputs | Self::Reservation)
+    }
+
+    /// Returns whether the duty waits for the answer after a start.
+    pub(super) fn needs_permit(self) -> bool {
+        true
+    }
+}
+
 impl SignRequest {
-    pub fn get_slot(&self) -> Slot {
+    /// Returns the slot in which the request is due, and its kind.
+    pub fn get_duty(&self) -> (Slot, Duty) {
         match self {
-            Self::BlockInputs(request) => request.slot,
-            Self::Block(block) => block.slot,
-            Self::Vote(request) => request.data.slot,
-            Self::SyncVote(request) => request.slot,
-            Self::PtcVote(request) => request.data.slot,
+            Self::BlockInputs(request) => (request.slot, Duty::BlockInputs),
+            Self::Block(block) => (block.slot, Duty::Block),
+            Self::Vote(request) => (request.data.slot, Duty::Vote),
+            Self::SyncVote(request) => (request.slot, Duty::SyncVote),
+            Self::PtcVote(request) => (request.data.slot, Duty::PtcVote),
             // A proposer reserves its slot one slot early.
-            Self::Reservation(slot) => slot.saturating_sub(1),
+            Self::Reservation(slot) => (slot.saturating_sub(1), Duty::Reservation),
         }
     }
 }
@@ -105,6 +129,19 @@ pub enum SignedMessage {
     Vote(Arc<SubnetVote>),
     SyncVote(Arc<SyncVote>),
     PtcVote(Arc<PayloadAttestation>),
+}
+
+impl SignedMessage {
+    /// Returns `SignRequest::get_duty` of its request.
+    pub fn get_duty(&self) -> (Slot, Duty) {
+        match self {
+            Self::BlockInputs(inputs) => (inputs.request.slot, Duty::BlockInputs),
+            Self::Proposal(proposal) => (proposal.block.message.slot, Duty::Block),
+            Self::Vote(vote) => (vote.attestation.data.slot, Duty::Vote),
+            Self::SyncVote(vote) => (vote.slot, Duty::SyncVote),
+            Self::PtcVote(vote) => (vote.data.slot, Duty::PtcVote),
+        }
+    }
 }
 
 /// Why a request got no signature.

@@ -3,12 +3,15 @@
 //! The signing record can be rolled back or lost, so whether a key may sign also rests on a node's answer, and on
 //! the validators' messages seen on the network.
 
+mod client;
 mod duplicates;
 mod key_set;
 mod messages;
 mod outbox;
+mod service;
 mod signing;
 mod status;
+pub mod wire;
 
 use std::sync::Arc;
 
@@ -18,11 +21,15 @@ use cassowary_types::{
     Epoch, NetworkConfig, PublicKey, Slot, Timestamp, ValidatorIndex, get_epoch,
 };
 
+pub(crate) use self::client::SignerClient;
+pub use self::client::SignerEvent;
 use self::duplicates::DuplicateDetector;
 use self::key_set::KeyOrigins;
 pub use self::messages::*;
 use self::outbox::Outbox;
+pub use self::service::{SessionId, SessionStatus, SignerService};
 pub use self::status::{KeyList, NotSigningReason, SigningStatus};
+pub use self::wire::{MAX_NODE_FRAME_BYTES, MAX_SIGNER_FRAME_BYTES};
 use crate::readiness::limits::MAX_CLOCK_LEAD_SLOTS;
 use crate::votes::{DutyMessage, LocalSigners};
 

@@ -7,9 +7,10 @@ use cassowary_types::constants::{
     MaxCommitteeSize, PTC_SIZE, SELF_BUILD_INDEX, SYNC_COMMITTEE_SIZE,
 };
 use cassowary_types::{
-    BeaconBlock, Domain, ExecutionPayload, ExecutionPayloadBid, ExecutionPayloadEnvelope,
-    PositionSet, Root, Signature, SignedBeaconBlock, SignedExecutionPayloadBid,
-    SignedExecutionPayloadEnvelope, Slot, SyncVote, TreeHash, ValidatorIndex, get_epoch,
+    AttestationData, BeaconBlock, Domain, ExecutionPayload, ExecutionPayloadBid,
+    ExecutionPayloadEnvelope, PositionSet, Root, Signature, SignedBeaconBlock,
+    SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot, SyncVote, TreeHash,
+    ValidatorIndex, get_epoch,
 };
 use typenum::Unsigned;
 
@@ -30,6 +31,13 @@ fn check_positions(members: &[Member], position_count: usize) -> Result<(), Refu
     refuse_unless(is_valid, Refusal::Invalid)
 }
 
+/// Returns whether an honest vote can have the source and the target of `data`. The clock then bounds both, on
+/// which the fence relies, and no vote locks a key out for longer.
+pub(super) fn has_possible_epochs(data: &AttestationData) -> bool {
+    data.target.epoch == get_epoch(data.slot)
+        && data.source.epoch <= get_max_source_epoch(data.slot)
+}
+
 fn create_empty_payload(slot: Slot, parent_hash: Root) -> ExecutionPayload {
     ExecutionPayload { parent_hash, slot, ..Default::default() }
 }
@@ -39,7 +47,7 @@ impl Signer {
     /// the results once the record covers them.
     pub fn sign_request(&mut self, request: SignRequest, clock_slot: Slot) -> Result<(), Refusal> {
         let slots = clock_slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT)..=clock_slot;
-        refuse_unless(slots.contains(&request.get_slot()), Refusal::WrongSlot)?;
+        refuse_unless(slots.contains(&request.get_duty().0), Refusal::WrongSlot)?;
         refuse_unless(self.may_sign_slot(clock_slot), Refusal::NotSigning)?;
         let messages = match request {
             SignRequest::BlockInputs(request) => self.sign_block_inputs(request)?,
@@ -101,11 +109,8 @@ impl Signer {
     /// Signs one pre-aggregated vote per subnet. A request without members only updates the record.
     fn sign_votes(&mut self, VoteRequest { data, mut members }: VoteRequest) -> SignResult {
         check_positions(&members, MaxCommitteeSize::USIZE)?;
-        // The clock thus bounds both epochs. The fence relies on that, and no vote locks a key out for longer.
-        let has_possible_epochs = data.target.epoch == get_epoch(data.slot)
-            && data.source.epoch <= get_max_source_epoch(data.slot);
         let has_distinct_keys = members.is_sorted_by(|left, right| left.index < right.index);
-        refuse_unless(has_possible_epochs && has_distinct_keys, Refusal::Invalid)?;
+        refuse_unless(has_possible_epochs(&data) && has_distinct_keys, Refusal::Invalid)?;
         let candidates = Vec::from_iter(members.iter().map(|member| member.index));
         let granted = self.keys.claim_votes(&data, &candidates);
         if granted.is_empty() && !candidates.is_empty() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cassowary_storage::{KeyState, SlashingProtection};
 use cassowary_types::{Epoch, PublicKey, Slot, ValidatorIndex};
+use serde::{Deserialize, Serialize};
 
 /// The keys of a signer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,13 +32,27 @@ impl KeyList {
 }
 
 /// Why a validator is not signing. The variants are in descending order of urgency.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error, Serialize, Deserialize,
+)]
 pub enum NotSigningReason {
     #[error(
         "another node signed for validator {validator_index} in slot {slot}; the affected \
          keys sign nothing until this node is restarted: run each key on one node only"
     )]
     DuplicateKeys { validator_index: ValidatorIndex, slot: Slot },
+    #[error("the node has no connection to its signer; the log has the cause")]
+    SignerUnreachable,
+    #[error("the signer does not respond, or its keys disk does not")]
+    SignerStalled,
+    #[error("the clocks of the node and of its signer differ; correct the wrong one")]
+    SignerClock,
+    #[error(
+        "the node and its signer have different upgrades; give both the same upgrades.toml, and restart them"
+    )]
+    SignerSchedule,
+    #[error("the signer's validator_keys.json gives keys other indices than the registry does")]
+    KeyMismatch,
     #[error("the node is not current")]
     NodeNotCurrent,
     #[error(
@@ -77,6 +92,11 @@ impl NotSigningReason {
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::DuplicateKeys { .. } => "duplicate_keys",
+            Self::SignerUnreachable => "signer_unreachable",
+            Self::SignerStalled => "signer_stalled",
+            Self::SignerClock => "signer_clock",
+            Self::SignerSchedule => "signer_upgrades",
+            Self::KeyMismatch => "key_mismatch",
             Self::NodeNotCurrent => "node_not_current",
             Self::NoSigningRecord { .. } => "no_signing_record",
             Self::FutureTarget { .. } => "future_target",
@@ -90,18 +110,24 @@ impl NotSigningReason {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SigningStatus {
     pub validator_count: usize,
     /// The validators that sign no committee votes, for any reason.
     pub not_signing_count: usize,
-    /// The most urgent of their reasons. It is `None` exactly if `not_signing_count` is 0.
+    /// The most urgent of their reasons. It is `None` exactly if `not_signing_count` is 0, except on a node
+    /// that has not yet learned its signer's keys.
     pub reason: Option<NotSigningReason>,
 }
 
 impl SigningStatus {
     pub(super) fn new(validator_count: usize) -> Self {
         Self { validator_count, ..Self::default() }
+    }
+
+    /// Returns the status in which no validator signs, for `reason`.
+    pub fn stop_all(self, reason: NotSigningReason) -> Self {
+        Self { not_signing_count: self.validator_count, reason: Some(reason), ..self }
     }
 
     /// Logs the status if its kind of reason differs from that of `previous`.

@@ -9,7 +9,10 @@ use super::limits::MAX_UNREAD_LOCAL_MESSAGES;
 use super::outcome::count_limit_drop;
 
 /// What a validator signs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ssz_derive::Encode, ssz_derive::Decode,
+)]
+#[ssz(enum_behaviour = "union")]
 pub enum DutyMessage {
     /// The block's `state_root`, which commits to its other fields.
     Block(Root),

@@ -53,8 +53,9 @@ use self::limits::{
     MAX_SUBNET_VOTE_AGE_SLOTS,
 };
 pub(crate) use self::limits::{MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COUNT};
+pub use self::local_signatures::DutyMessage;
 use self::local_signatures::LocalSignatures;
-pub(crate) use self::local_signatures::{DutyMessage, LocalSigners};
+pub(crate) use self::local_signatures::LocalSigners;
 pub use self::outcome::GossipOutcome;
 use self::outcome::{Validation, ignore_unless, reject_unless, to_outcome};
 use self::presence::PresencePool;

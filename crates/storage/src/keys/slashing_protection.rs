@@ -13,7 +13,7 @@ use super::copies::Table;
 use super::key_table::{count_entries, find_or_add_entries, get_public_key};
 use super::record_store::{RecordStore, RecordTrust};
 use super::vote_bounds::{KeyState, VoteBounds, VoteBoundsTable};
-use super::{KeyEntry, KeysError, ValidatorKey};
+use super::{KeyEntry, KeysError, LastCurrent, ValidatorKey};
 use crate::{DiskJob, StorageError};
 
 /// Keys that `check_registry` checks at once. A mismatch costs this many key derivations.
@@ -133,6 +133,12 @@ impl SlashingProtection {
     pub fn iter_pending_keys(&self) -> impl Iterator<Item = PublicKey> {
         let table = &self.store.table.bytes;
         self.pending_keys.iter().map(|(_, entry)| get_public_key(table, *entry as usize))
+    }
+
+    /// Yields the index and the public key of each of `get_keys`.
+    pub fn iter_indexed_keys(&self) -> impl Iterator<Item = (ValidatorIndex, PublicKey)> {
+        let (table, keys) = (&self.store.table.bytes, self.keys.iter().zip(&self.entries));
+        keys.map(|(key, entry)| (key.index, get_public_key(table, *entry as usize)))
     }
 
     pub fn get_pending_count(&self) -> usize {
@@ -272,6 +278,24 @@ impl SlashingProtection {
             record.first_unfenced_slot = record.first_unfenced_slot.max(slot.saturating_add(1));
         }
         self.store.commit_as_current()
+    }
+
+    /// Makes the next `commit_fence(Some(last_lost_slot))` exclude the rest of that slot's epoch. A signer that
+    /// serves other processes cannot tell whether a lost vote was cast in its key's slot.
+    pub fn fence_whole_epoch(&mut self, last_lost_slot: Slot) {
+        let first_epoch = &mut self.store.record.first_unfenced_epoch;
+        *first_epoch = (get_epoch(last_lost_slot) + 1).max(*first_epoch);
+    }
+
+    /// Returns the clocks that a separate signer has last written to the marker in this boot.
+    pub fn get_last_current(&self) -> Option<LastCurrent> {
+        self.store.last_current
+    }
+
+    /// Writes `value` to the marker, which waits for no disk.
+    pub fn set_last_current(&mut self, value: LastCurrent) -> Result<(), StorageError> {
+        self.store.last_current = Some(value);
+        self.store.write_marker()
     }
 
     /// Returns the first slot for which the fence allows a signature.

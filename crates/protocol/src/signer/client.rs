@@ -1,0 +1,221 @@
+//! A node's side of a separate signer: what it knows of the signer's keys, and what it has to send.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cassowary_types::{Decode, Encode, Epoch, Root, Slot, Timestamp, ValidatorIndex, get_epoch};
+
+use super::wire::*;
+use super::{KeyList, NotSigningReason, SignRequest, SignedMessage, SigningStatus};
+use crate::chain::Chain;
+use crate::readiness::{get_head_justified_epoch, get_source_epoch};
+use crate::votes::LocalSigners;
+
+/// What a node's connection to its signer delivers.
+#[derive(Clone, Debug)]
+pub enum SignerEvent {
+    Connected,
+    Frame(Vec<u8>),
+    Disconnected,
+}
+
+/// What a `NodeReport` depends on: the clock's slot, the head, the answer and the quorum.
+type ReportInputs = (Slot, Root, bool, Option<QuorumReport>);
+
+#[derive(Debug, Default)]
+struct Connection {
+    /// `None` until the signer has sent its keys and its status.
+    status: Option<SigningStatus>,
+    quorum_start_slot: Option<Slot>,
+    last_report: Option<(ReportInputs, Timestamp)>,
+    unsent_messages: Vec<NodeMessage>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct SignerClient {
+    pub has_answer: bool,
+    pub quorum: Option<QuorumReport>,
+    connection: Option<Connection>,
+    /// As last received. It outlasts the connection, so that the node stays in its subnets.
+    keys: KeysMessage,
+    /// Those of `keys` that agree with the registry.
+    key_list: Arc<KeyList>,
+    /// The number of registered keys with which `keys` was last compared.
+    compared_count: Option<usize>,
+    /// The signer's keys that have exited, as of the last report.
+    exited_count: usize,
+    recent_blocks: Vec<(Root, RecentBlock)>,
+    signed_messages: VecDeque<SignedMessage>,
+}
+
+impl SignerClient {
+    pub fn get_key_list(&self) -> &Arc<KeyList> {
+        &self.key_list
+    }
+
+    pub fn has_key(&self, index: ValidatorIndex) -> bool {
+        // Every member of a committee is looked up, and most are outside the signer's range.
+        let indices = &self.key_list.indices;
+        (indices.first()..=indices.last()).contains(&Some(&index))
+            && indices.binary_search(&index).is_ok()
+    }
+
+    /// Returns whether the signer takes requests.
+    pub fn is_attached(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.status.is_some())
+    }
+
+    pub fn get_status(&self) -> SigningStatus {
+        let known_keys = SigningStatus::new(self.keys.keys.len() + self.keys.pending_keys.len());
+        match self.connection.as_ref().and_then(|connection| connection.status) {
+            None => known_keys.stop_all(NotSigningReason::SignerUnreachable),
+            Some(_) if !self.has_answer => known_keys.stop_all(NotSigningReason::NodeNotCurrent),
+            Some(mut status) => {
+                let unknown_count = self.keys.keys.len() - self.key_list.indices.len();
+                for (count, reason) in [
+                    (unknown_count, NotSigningReason::KeyMismatch),
+                    (self.exited_count, NotSigningReason::Exited),
+                ] {
+                    let signing_count =
+                        status.validator_count.saturating_sub(status.not_signing_count);
+                    status.add_not_signing(count.min(signing_count), reason);
+                }
+                status
+            }
+        }
+    }
+
+    pub fn handle_event(&mut self, event: SignerEvent) {
+        match event {
+            SignerEvent::Connected => self.connection = Some(Connection::default()),
+            SignerEvent::Disconnected => self.connection = None,
+            SignerEvent::Frame(frame) => match Vec::<SignerMessage>::from_ssz_bytes(&frame) {
+                Ok(messages) => messages.into_iter().for_each(|it| self.handle_message(it)),
+                Err(error) => tracing::warn!(?error, "the signer has sent an invalid frame"),
+            },
+        }
+    }
+
+    fn handle_message(&mut self, message: SignerMessage) {
+        let Some(connection) = &mut self.connection else { return };
+        match message {
+            SignerMessage::Keys(keys) => (self.keys, self.compared_count) = (keys, None),
+            SignerMessage::Status(StatusMessage { status_json, quorum_start_slot }) => {
+                connection.status = serde_json::from_slice(&status_json).ok();
+                connection.quorum_start_slot = quorum_start_slot;
+            }
+            SignerMessage::Signed(message) => self.signed_messages.push_back(message),
+        }
+    }
+
+    fn send_message(&mut self, message: NodeMessage) {
+        if let Some(connection) = &mut self.connection {
+            connection.unsent_messages.push(message);
+        }
+    }
+
+    pub fn send_request(&mut self, request: SignRequest) {
+        self.send_message(NodeMessage::Request(request));
+    }
+
+    /// Tells the signer the node's view at `now`, and the verified `messages` of its keys.
+    pub fn observe_network(&mut self, messages: LocalSigners, chain: &Chain, now: Timestamp) {
+        self.send_report(chain, now);
+        self.compare_keys(chain);
+        let to_seen = |((slot, message), signers)| SeenSignature { slot, message, signers };
+        if !messages.is_empty() {
+            self.send_message(NodeMessage::Signatures(messages.into_iter().map(to_seen).collect()));
+        }
+    }
+
+    /// Drops the keys whose index the registry gives to another key, and looks up the pending ones.
+    fn compare_keys(&mut self, chain: &Chain) {
+        let registry = chain.get_registry();
+        let registered_keys = registry.get_validator_keys();
+        if self.compared_count.replace(registered_keys.len()) == Some(registered_keys.len()) {
+            return;
+        }
+        let KeysMessage { keys, pending_keys, duplicate_indices } = self.keys.clone();
+        let is_registered = |key: &IndexedKey| {
+            registry.get_validator_key(key.index.into()) == Some(&key.public_key)
+        };
+        let mut indices = Vec::from_iter(keys.into_iter().filter(is_registered).map(|it| it.index));
+        indices.sort_unstable();
+        indices.dedup();
+        let assignments = pending_keys.iter().filter_map(|public_key| {
+            let index = registered_keys.find(public_key)?.try_into().ok()?;
+            Some(IndexedKey { index, public_key: *public_key })
+        });
+        let assignments = Vec::from_iter(assignments.take(MAX_ASSIGNMENT_COUNT));
+        if !assignments.is_empty() {
+            self.send_message(NodeMessage::Assignments(assignments));
+        }
+        let key_list = KeyList { indices: indices.into(), pending_keys, duplicate_indices };
+        if *self.key_list != key_list {
+            self.key_list = Arc::new(key_list);
+        }
+    }
+
+    fn send_report(&mut self, chain: &Chain, now: Timestamp) {
+        let (config, head) = (chain.get_config(), chain.get_head());
+        let Some(connection) = &mut self.connection else { return };
+        let slot = config.get_slot_at(now);
+        let inputs = (slot, head.root, self.has_answer, self.quorum);
+        // No slot ends before genesis.
+        let is_recent = |time: Timestamp| now.abs_diff(time) < config.get_slot_duration();
+        let last_inputs = connection.last_report.filter(|it| is_recent(it.1)).map(|it| it.0);
+        if last_inputs == Some(inputs) {
+            return;
+        }
+        connection.last_report = Some((inputs, now));
+        if last_inputs.is_none_or(|(last_slot, ..)| last_slot != slot) {
+            let exited_indices = chain.get_head_state().iter_exited_indices();
+            self.exited_count = exited_indices.filter(|index| self.has_key(*index)).count();
+        }
+        self.update_recent_blocks(chain, slot);
+        self.send_message(NodeMessage::Report(NodeReport {
+            time_ms: now.as_millis() as u64,
+            has_answer: self.has_answer,
+            schedule_digest: config.schedule.get_digest(get_epoch(slot)),
+            last_schedule_digest: config.schedule.get_digest(Epoch::MAX),
+            source_epoch: get_source_epoch(chain, slot),
+            justified_epoch: get_head_justified_epoch(chain),
+            head_slot: head.slot,
+            recent_blocks: self.recent_blocks.iter().map(|(_, block)| *block).collect(),
+            quorum: self.quorum,
+        }));
+    }
+
+    fn update_recent_blocks(&mut self, chain: &Chain, clock_slot: Slot) {
+        let known_blocks = std::mem::take(&mut self.recent_blocks);
+        let mut root = chain.get_head().root;
+        while let Some(header) = chain.get_block(root).map(|block| block.header)
+            && header.slot + RANKED_SLOT_COUNT > clock_slot
+        {
+            let known_block = known_blocks.iter().find(|it| it.0 == root).copied();
+            self.recent_blocks.push(known_block.unwrap_or_else(|| {
+                // The store has registered a failed read, for the chain to repair.
+                let block = chain.get_store().read_block(root).ok().flatten();
+                let bits =
+                    block.as_ref().map(|it| &it.message.body.sync_aggregate.sync_committee_bits);
+                let seat_count = bits.map_or(0, |bits| bits.num_set_bits() as u16);
+                (root, RecentBlock { slot: header.slot, seat_count })
+            }));
+            root = header.parent_root;
+        }
+    }
+
+    /// Returns the frame with all messages since the last call.
+    pub fn take_frame(&mut self) -> Option<Vec<u8>> {
+        let messages = std::mem::take(&mut self.connection.as_mut()?.unsent_messages);
+        (!messages.is_empty()).then(|| messages.as_ssz_bytes())
+    }
+
+    pub fn iter_messages(&self) -> impl Iterator<Item = &SignedMessage> {
+        self.signed_messages.iter()
+    }
+
+    pub fn take_message(&mut self) -> Option<SignedMessage> {
+        self.signed_messages.pop_front()
+    }
+}

@@ -1,0 +1,180 @@
+//! Decides whose request gets a duty's one signature. Every node asks for each duty, and normally the first wins.
+
+use std::collections::BTreeMap;
+
+use cassowary_types::{Slot, Timestamp};
+
+use super::SignerService;
+use super::sessions::{Rank, Session, SessionId, Voters};
+use crate::duties::VOTE_DEADLINE_TWELFTHS;
+use crate::signer::wire::{NodeReport, SignerMessage};
+use crate::signer::{Duty, MAX_OVERDUE_SLOT_COUNT, Refusal, SignRequest, SignedMessage};
+
+/// The requests that a node may send in a slot. An honest one sends at most one for each overdue slot and duty.
+const MAX_SLOT_REQUEST_COUNT: usize = 64;
+/// A request is dropped once it has waited for this many slots.
+const MAX_WAIT_SLOTS: u32 = 2;
+/// For this many twelfths of a slot, a request yields to a minority of nodes with a better chain.
+const YIELD_TWELFTHS: u32 = 1;
+
+#[derive(Debug)]
+struct WaitingRequest {
+    session_id: SessionId,
+    request: SignRequest,
+    /// The view from which the node has made the request.
+    report: NodeReport,
+    arrival_time: Timestamp,
+    due_time: Timestamp,
+}
+
+#[derive(Debug, Default)]
+pub struct Requests {
+    /// Oldest first.
+    waiting: Vec<WaitingRequest>,
+    /// The duties that have been signed, with those of their messages that are durable.
+    results: BTreeMap<(Slot, Duty), Vec<SignedMessage>>,
+}
+
+impl Requests {
+    pub fn discard_unsigned(&mut self) {
+        self.waiting.clear();
+    }
+
+    pub fn remove_session(&mut self, session_id: SessionId) {
+        self.waiting.retain(|waiting| waiting.session_id != session_id);
+    }
+}
+
+fn count_request(result: &'static str) {
+    metrics::counter!("cassowary_signer_requests_total", "result" => result).increment(1);
+}
+
+impl SignerService {
+    pub(super) fn add_request(
+        &mut self,
+        session_id: SessionId,
+        request: SignRequest,
+        now: Timestamp,
+    ) {
+        let Some(session) = self.sessions.get_mut(&session_id) else { return };
+        let (config, (slot, duty)) = (&self.config, request.get_duty());
+        let clock_slot = config.get_slot_at(now);
+        session.request_count += 1;
+        let is_usable = session.is_live(config, now)
+            && session.find_mismatch(config).is_none()
+            && (session.report.has_answer || !duty.needs_permit());
+        if !is_usable || session.request_count > MAX_SLOT_REQUEST_COUNT {
+            return count_request(Refusal::NotSigning.get_name());
+        }
+        if slot > clock_slot + Slot::from(MAX_WAIT_SLOTS) {
+            return count_request(Refusal::WrongSlot.get_name());
+        }
+        // A fast clock must not give its node the first request of every slot.
+        let mut due_time = match slot > clock_slot {
+            true => config.get_slot_start(slot).max(now + session.get_clock_lead()),
+            false => now,
+        };
+        if duty == Duty::SyncVote && slot >= clock_slot && self.signer.is_probe_slot(slot) {
+            due_time = due_time.max(config.get_slot_time(slot, VOTE_DEADLINE_TWELFTHS));
+        }
+        // Only blocks are large, so this bounds the memory of a session.
+        self.requests.waiting.retain(|it| {
+            (it.session_id, it.request.get_duty().1, duty) != (session_id, Duty::Block, Duty::Block)
+        });
+        let (report, arrival_time) = (session.report.clone(), now);
+        self.requests.waiting.push(WaitingRequest {
+            session_id,
+            request,
+            report,
+            arrival_time,
+            due_time,
+        });
+    }
+
+    /// Signs, repeats or drops each request that need not wait.
+    pub(super) fn handle_requests(&mut self, now: Timestamp) {
+        let clock_slot = self.config.get_slot_at(now);
+        self.requests
+            .results
+            .retain(|(slot, _), _| slot.abs_diff(clock_slot) <= MAX_OVERDUE_SLOT_COUNT);
+        for waiting in std::mem::take(&mut self.requests.waiting) {
+            let key @ (_, duty) = waiting.request.get_duty();
+            if let Some(messages) = self.requests.results.get(&key) {
+                // The node can have connected since, or have lacked the block that a vote names.
+                let messages = messages.iter().cloned().map(SignerMessage::Signed);
+                if let Some(session) = self.sessions.get_mut(&waiting.session_id) {
+                    session.unsent_messages.extend(messages);
+                }
+                count_request("repeated");
+            } else if let Some(cause) = self.find_wait_cause(&waiting, now) {
+                let max_wait = self.config.get_slot_duration() * MAX_WAIT_SLOTS;
+                match now.abs_diff(waiting.arrival_time) < max_wait {
+                    true => self.requests.waiting.push(waiting),
+                    false => count_request(cause),
+                }
+            } else {
+                let result = self.signer.sign_request(waiting.request, clock_slot);
+                if result.is_ok() && duty.has_one_result() {
+                    self.requests.results.insert(key, Vec::new());
+                }
+                count_request(result.map_or_else(Refusal::get_name, |()| "signed"));
+            }
+        }
+    }
+
+    fn get_yield_end(&self, waiting: &WaitingRequest) -> Timestamp {
+        waiting.due_time + self.config.get_slot_duration() * YIELD_TWELFTHS / 12
+    }
+
+    /// Returns the label under which `waiting` is counted if its wait does not end.
+    fn find_wait_cause(&self, waiting: &WaitingRequest, now: Timestamp) -> Option<&'static str> {
+        let duty = waiting.request.get_duty().1;
+        if now < waiting.due_time {
+            return Some(Refusal::WrongSlot.get_name());
+        }
+        if now < self.permit_state.get_settle_time(&self.config)
+            || (duty.needs_permit() && self.signer.get_permit().is_none())
+        {
+            return Some(Refusal::NotSigning.get_name());
+        }
+        if !duty.has_one_result() {
+            return None;
+        }
+        let voters = Voters::select(&self.sessions, &self.config, now);
+        let clock_slot = self.config.get_slot_at(now);
+        let rank = Rank::new(&waiting.report, clock_slot);
+        let identity = self.sessions.get(&waiting.session_id).map(|session| session.identity);
+        let is_better = |other: &Session| {
+            Some(other.identity) != identity && Rank::new(&other.report, clock_slot) > rank
+        };
+        // One node can claim any rank, so a minority only delays the request.
+        if voters.is_confirmed(is_better)
+            || (now < self.get_yield_end(waiting) && voters.iter_sessions().any(is_better))
+        {
+            return Some("outranked");
+        }
+        // After a vote with a source that the chain has not justified, its keys could not vote on that chain.
+        let SignRequest::Vote(vote) = &waiting.request else { return None };
+        let justified_epoch = voters.find_confirmed_epoch(|report| report.justified_epoch);
+        (vote.data.source.epoch > justified_epoch).then_some("unconfirmed_source")
+    }
+
+    /// Queues each message whose record is durable for every node, since the one that has asked can fail.
+    pub(super) fn broadcast_messages(&mut self) {
+        while let Some(message) = self.signer.take_message() {
+            let key @ (_, duty) = message.get_duty();
+            let sessions = self.sessions.values_mut();
+            for session in sessions.filter(|it| it.report.has_answer || !duty.needs_permit()) {
+                session.unsent_messages.push(SignerMessage::Signed(message.clone()));
+            }
+            if let Some(messages) = self.requests.results.get_mut(&key) {
+                messages.push(message);
+            }
+        }
+    }
+
+    /// Yields the times at which a request can stop waiting without a message.
+    pub(super) fn iter_request_deadlines(&self) -> impl Iterator<Item = Timestamp> {
+        self.requests.waiting.iter().flat_map(|it| [it.due_time, self.get_yield_end(it)])
+    }
+}
