@@ -30,6 +30,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [recovery](recovery.md): Restarts by a marker, a fence and a quorum
 - [trust-period](trust-period.md): The trust period
 - [upgrades](upgrades.md): Scheduled upgrades
+- [state-archive](state-archive.md): The state archive
 
 ## Storage and history
 
@@ -386,6 +387,13 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F442](bugs/F442-killed-deposit-cannot-rerun.md): A deposit that was killed while it wrote its keys could not be rerun
 - [F443](bugs/F443-repeated-pending-deposit.md): A deposit that was refunded was reported as a success
 - [F450](bugs/F450-snapshot-before-the-upgrade.md): a snapshot that is restored just before the upgrade gets no fence
+- [F417](bugs/F417-signals-as-process-1.md): commands ignored SIGTERM in a container
+- [F418](bugs/F418-http-errors-without-a-cause.md): HTTP errors named no cause
+- [F419](bugs/F419-proxies-and-redirects.md): proxies and redirects did not work, and nothing said so
+- [F420](bugs/F420-empty-state-file.md): an empty state file stopped the light client
+- [F422](bugs/F422-rust-log-silences-the-log.md): an empty or misspelt RUST_LOG silenced the log
+- [F427](bugs/F427-beacon-api-details.md): three departures from the Beacon API
+- [F460](bugs/F460-payload-secret-had-one-durable-copy.md): One flipped bit after a power loss lost a whole payload segment
 - [K1](bugs/K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](bugs/K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](bugs/K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality

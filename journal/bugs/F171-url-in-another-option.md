@@ -18,4 +18,5 @@ in `crates/cassowary/tests/operator/options.rs`. All run the command.
 
 An option that creates its file or directory, such as `--data-dir`, takes `TOKEN@HOST` or `HOST/TOKEN` as that name.
 
-**Open.** `node1/TOKEN` has the form of `net/network.toml`, whose error must name the file. `errors_hide_the_token_after_a_host_without_a_dot` is expected to fail.
+**A host without a dot.** `node1/TOKEN` has the form of `net/network.toml`, whose error must name the file. Hiding every such word would also hide `Mbit/s`. So an error hides what follows the
+first absent directory only in a value that the user gave, and only if it has no file extension: `errors_hide_the_token_after_a_host_without_a_dot`. The error still names the absent directory.

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tracing::dispatcher::{Dispatch, with_default};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{Directive, LevelFilter};
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::util::SubscriberInitExt;
@@ -57,9 +58,32 @@ pub fn install_subscriber(is_real_time: bool) -> std::io::Result<()> {
     if is_real_time {
         start_queue()?;
     }
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_FILTER.into());
+    let (filter, ignored_directives) = parse_filter(&std::env::var("RUST_LOG").unwrap_or_default());
     create_subscriber(filter).init();
+    for directive in ignored_directives {
+        tracing::warn!(
+            "ignoring `{directive}` in RUST_LOG: expected off, error, warn, info, debug, trace or TARGET=LEVEL"
+        );
+    }
     Ok(())
+}
+
+/// Also returns the invalid directives. A level replaces the default filter, and a target's directive adds to it.
+fn parse_filter(text: &str) -> (EnvFilter, Vec<String>) {
+    let is_level = |directive: &str| directive.parse::<LevelFilter>().is_ok();
+    // Any other single word is more likely a misspelt level than a target.
+    let is_valid = |directive: &&str| {
+        (is_level(directive)
+            || directive.contains(['=', ':', '['])
+            || directive.starts_with("cassowary"))
+            && directive.parse::<Directive>().is_ok()
+    };
+    let directives = text.split(',').map(str::trim).filter(|directive| !directive.is_empty());
+    let (mut valid, invalid): (Vec<_>, Vec<_>) = directives.partition(is_valid);
+    if !valid.iter().copied().any(is_level) {
+        valid.insert(0, DEFAULT_FILTER);
+    }
+    (EnvFilter::new(valid.join(",")), invalid.into_iter().map(String::from).collect())
 }
 
 fn start_queue() -> std::io::Result<()> {
@@ -90,5 +114,27 @@ pub fn finish_log(exit_cause: Option<&str>) {
     }
     if let Some(queue) = QUEUE.get() {
         queue.wait_until_drained();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_valid_level_replaces_the_default_filter() {
+        let default_filter = "cassowary=info,error";
+        for (text, expected_filter, expected_invalid) in [
+            ("", default_filter, &[][..]),
+            (" ,", default_filter, &[]),
+            ("warning", default_filter, &["warning"]),
+            ("cassowary=loud", default_filter, &["cassowary=loud"]),
+            ("cassowary=debug", "cassowary=debug,error", &[]),
+            ("quinn=debug, verbose", "cassowary=info,quinn=debug,error", &["verbose"]),
+            ("WARN", "warn", &[]),
+            ("off", "off", &[]),
+        ] {
+            let (filter, invalid) = super::parse_filter(text);
+            assert_eq!(filter.to_string(), expected_filter, "{text}");
+            assert_eq!(invalid, expected_invalid, "{text}");
+        }
     }
 }

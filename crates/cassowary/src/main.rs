@@ -34,6 +34,7 @@ struct CommandLine {
 }
 
 fn run_command_line() -> anyhow::Result<()> {
+    shutdown::exit_on_signal_as_process_1()?;
     let argv: Vec<_> = std::env::args_os().collect();
     if let Err(error) = create_url_checker(CommandLine::command()).try_get_matches_from(&argv)
         && error.kind() == ErrorKind::ValueValidation
@@ -46,6 +47,7 @@ fn run_command_line() -> anyhow::Result<()> {
         matches.try_get_one("log_format").ok().flatten().copied().unwrap_or_default(),
     );
     let argv = config_file::expand_arguments(CommandLine::command(), argv)?;
+    redaction::record_arguments(&argv);
     let command_line =
         CommandLine::try_parse_from(argv).unwrap_or_else(|error| exit_with_usage(error));
     logging::set_format(command_line.log_format);

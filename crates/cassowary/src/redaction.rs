@@ -1,6 +1,8 @@
 //! Keeps the password and the path of a URL, either of which can be a secret, out of errors and logs.
 
+use std::ffi::OsString;
 use std::io::ErrorKind::PermissionDenied;
+use std::sync::OnceLock;
 
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::error::{ContextKind, ContextValue, ErrorKind};
@@ -12,6 +14,23 @@ const AUTHORITY_DELIMITERS: [char; 3] = ['/', '?', '#'];
 const VALUE_DELIMITERS: [char; 8] = ['"', '\'', '`', '(', ')', ':', ';', ','];
 /// The value names of the options that take a URL, and that never log its secrets.
 const URL_VALUE_NAMES: [&str; 2] = ["URL", "ORIGIN"];
+
+const MAX_FILE_EXTENSION_LENGTH: usize = 5;
+
+/// The command line, with the keys of the config file.
+static ARGUMENTS: OnceLock<Vec<OsString>> = OnceLock::new();
+
+pub fn record_arguments(arguments: &[OsString]) {
+    _ = ARGUMENTS.set(arguments.to_vec());
+}
+
+/// Returns whether the user has given `text` as a value, and it does not end like a file's name.
+fn is_value_without_extension(text: &str) -> bool {
+    let extension = std::path::Path::new(text).extension();
+    let mut arguments = ARGUMENTS.get().into_iter().flatten().filter_map(|it| it.to_str());
+    extension.is_none_or(|extension| extension.len() > MAX_FILE_EXTENSION_LENGTH)
+        && arguments.any(|it| it == text || it.split_once('=').is_some_and(|it| it.1 == text))
+}
 
 /// Returns whether `text` begins with `USER:PASSWORD@` or `TOKEN@HOST:PORT`, as a URL without its scheme can.
 fn has_credentials(text: &str) -> bool {
@@ -63,7 +82,9 @@ fn redact_ambiguous_path(text: &str) -> Option<String> {
     let authority = &text[start..end];
     let is_host = authority == "localhost"
         || authority.trim_matches('.').contains(['.', ':'])
-        || text[end..].starts_with('?');
+        || text[end..].starts_with('?')
+        // A multiaddr starts like a path in the root directory.
+        || (&text[..start] != "/" && is_value_without_extension(text));
     (is_host && end + 1 < text.len()).then(|| format!("{}{PLACEHOLDER}", &text[..=end]))
 }
 

@@ -1,11 +1,27 @@
 //! The signals that ask a process to stop.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
+
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// True until the command waits for the signals itself.
+static EXITS_ON_SIGNAL: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
+
+/// The kernel gives process 1, which a container's command is, no default action for a signal. This supplies it.
+pub fn exit_on_signal_as_process_1() -> std::io::Result<()> {
+    for signal in [libc::SIGINT, libc::SIGTERM].into_iter().filter(|_| std::process::id() == 1) {
+        let condition = Arc::clone(&EXITS_ON_SIGNAL);
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, condition)?;
+    }
+    Ok(())
+}
 
 /// Resolves on SIGINT or SIGTERM.
 pub async fn wait_for_shutdown_signal() -> std::io::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    EXITS_ON_SIGNAL.store(false, Ordering::SeqCst);
     tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),

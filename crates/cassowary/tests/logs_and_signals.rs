@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use cassowary_api::client::ApiClient;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::net::TcpSocket;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::process::Command;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 /// Ends a test that would otherwise hang.
@@ -99,5 +100,45 @@ async fn secrets_of_the_api_url_reach_no_log_or_error() {
         if line.contains(" node=") {
             break;
         }
+    }
+}
+
+/// Returns the address of a server that redirects to `location`, and the first line of each request.
+async fn start_redirecting_server(location: &'static str) -> (String, mpsc::Receiver<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, (sender, requests)) = (listener.local_addr().unwrap(), mpsc::channel(64));
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let mut request = [0; 4096];
+            let length = stream.read(&mut request).await.unwrap();
+            _ = sender
+                .try_send(String::from_utf8_lossy(&request[..length]).lines().take(1).collect());
+            let response = format!(
+                "HTTP/1.1 308 X\r\nLocation: {location}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+            );
+            stream.write_all(response.as_bytes()).await.unwrap();
+        }
+    });
+    (address.to_string(), requests)
+}
+
+#[tokio::test]
+async fn client_uses_the_proxy_and_names_the_cause_of_a_failed_request() {
+    let directory = tempfile::tempdir().unwrap();
+    let (proxy, mut requests) = start_redirecting_server("https://moved.invalid/SECRET").await;
+    let (_socket, address) = reserve_address();
+    for (url, expected_text, is_proxied) in [
+        ("http://node.invalid".into(), "redirects to a path on https://moved.invalid", true),
+        (format!("http://{address}"), "Connection refused", false),
+        (format!("https://{address}"), "CA certificates", false),
+    ] {
+        let arguments = format!("light-client --trusted-root 0x{:064} --timeout 0 --api {url}", 1);
+        let mut command = create_command(directory.path(), &arguments);
+        command.env_clear().env("http_proxy", format!("http://{proxy}"));
+        command.env("SSL_CERT_FILE", "/dev/null").env("SSL_CERT_DIR", directory.path());
+        let log = String::from_utf8(command.output().await.unwrap().stderr).unwrap();
+        assert!(log.contains(expected_text) && !log.contains("SECRET"), "{log}");
+        let lines = Vec::from_iter(std::iter::from_fn(|| requests.try_recv().ok()));
+        assert_eq!(lines.iter().any(|line| line.contains(&url)), is_proxied, "{lines:?}");
     }
 }

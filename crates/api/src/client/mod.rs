@@ -5,6 +5,8 @@ mod following;
 mod ledger;
 
 use std::collections::BTreeMap;
+use std::error::Error;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +18,7 @@ use cassowary_types::{
 };
 pub use events::{Event, EventStream};
 pub use following::{FollowClock, FollowError};
-use reqwest::header::{ACCEPT, CONTENT_TYPE, TRANSFER_ENCODING};
+use reqwest::header::{ACCEPT, CONTENT_TYPE, LOCATION, TRANSFER_ENCODING};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -39,8 +41,13 @@ pub enum ClientError {
     /// Holds the cause. The URL itself can contain a secret.
     #[error("invalid API URL: {0}; expected http[s]://[USER:PASSWORD@]HOST[:PORT][/PATH]")]
     InvalidUrl(String),
-    #[error("HTTP request failed")]
-    Transport(#[source] reqwest::Error),
+    #[error("HTTP request failed: {}", find_root_cause(.0))]
+    Transport(reqwest::Error),
+    #[error(
+        "cannot load the CA certificates for HTTPS: {}; install ca-certificates or set SSL_CERT_FILE",
+        find_root_cause(.0)
+    )]
+    Certificates(reqwest::Error),
     #[error("the response made no progress within its timeout")]
     StreamTimeout,
     #[error("the node answered {code}: {message}")]
@@ -49,6 +56,26 @@ pub enum ClientError {
     TooLarge(usize),
     #[error("the response is malformed: {0}")]
     Malformed(String),
+}
+
+fn find_root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    std::iter::successors(Some(error), |error| (*error).source()).last().unwrap_or(error)
+}
+
+fn is_loopback(url: &reqwest::Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost"
+        || host.parse().is_ok_and(|it: IpAddr| it.is_loopback() || it.is_unspecified())
+}
+
+/// Names only the origin of the target, since its path can repeat an access token. Following it would let an
+/// untrusted server aim the client at any host.
+fn describe_redirect(response: &Response) -> Option<String> {
+    let location = response.headers().get(LOCATION).filter(|_| response.status().is_redirection());
+    let origin = response.url().join(location?.to_str().ok()?).ok()?.origin().ascii_serialization();
+    Some(format!(
+        "it redirects to a path on {origin} and redirects are not followed; give the final URL"
+    ))
 }
 
 impl From<reqwest::Error> for ClientError {
@@ -121,11 +148,15 @@ impl ApiClient {
             // Loading the system's certificates takes time, and fails on a system without any.
             builder = builder.tls_certs_only([]);
         }
+        if is_loopback(&url) {
+            // The proxy of the environment would reach its own machine instead.
+            builder = builder.no_proxy();
+        }
         let http_client = builder
-            .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .pool_idle_timeout(CLIENT_IDLE_TIMEOUT)
-            .build()?;
+            .build()
+            .map_err(ClientError::Certificates)?;
         Ok(Self {
             secret_url,
             origin,
@@ -343,6 +374,9 @@ impl ApiClient {
         let status = response.status();
         if status == StatusCode::OK {
             return Ok(response);
+        }
+        if let Some(message) = describe_redirect(&response) {
+            return Err(ClientError::Status { code: status.as_u16(), message });
         }
         let body = tokio::time::timeout(self.timeout, self.read_body(response)).await;
         let body = parse_json::<ErrorMessage>(&body.map_err(|_| ClientError::StreamTimeout)??);

@@ -45,7 +45,7 @@ impl FromRequest<Arc<Server>> for DutyRequest {
         let epoch = parse_parameter("epoch", &epoch)?;
         let account = request.extract_parts::<RequestAccount>().await;
         let Extension(account) = account.map_err(|error| ApiError::Internal(error.to_string()))?;
-        let mut indices =
+        let mut indices: Vec<ValidatorIndex> =
             read_filter(request, &account, |ids: Vec<String>| parse_ids(&ids)).await?;
         if indices.is_empty() {
             return Err(ApiError::BadRequest("the body lists no validator index".into()));
@@ -53,6 +53,11 @@ impl FromRequest<Arc<Server>> for DutyRequest {
         indices.sort_unstable();
         indices.dedup();
         let head_state = Arc::clone(&server.require_snapshot()?.head_state);
+        let count = head_state.get_validator_count();
+        if let Some(index) = indices.last().filter(|index| **index as usize >= count) {
+            let message = format!("validator index is {index}, expected less than {count}");
+            return Err(ApiError::BadRequest(message));
+        }
         Ok(Self { server: Arc::clone(server), account, epoch, indices, head_state })
     }
 }
@@ -208,9 +213,7 @@ pub async fn get_liveness(request: DutyRequest) -> ApiResult<Encoded> {
     let duty_count = indices.len();
     let encode = |state: &BeaconState, epoch, indices: &[ValidatorIndex]| {
         let shuffling = state.get_shuffling(epoch)?;
-        let indices =
-            indices.iter().filter(|index| state.get_validator((**index).into()).is_some());
-        let entries = indices.map(|index| {
+        let entries = indices.iter().map(|index| {
             let is_live =
                 shuffling.find_assignment(*index).is_some_and(|(slot_offset, position)| {
                     state.has_included_vote(get_start_slot(epoch) + slot_offset, position)

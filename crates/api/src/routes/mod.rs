@@ -48,6 +48,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
     // The Beacon API's routes that have no SSZ form.
     let json_routes = Router::new()
         .route("/eth/v1/node/version", get(node::get_version))
+        .route("/eth/v2/node/version", get(node::get_client_version))
         .route("/eth/v1/node/syncing", get(node::get_syncing))
         .route("/eth/v1/node/identity", get(network::get_identity))
         .route("/eth/v1/node/peers", get(network::get_peers))

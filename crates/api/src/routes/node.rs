@@ -31,6 +31,14 @@ pub async fn get_version() -> Encoded {
     )
 }
 
+/// The commit is zero unless `CASSOWARY_COMMIT` names it during the build.
+pub async fn get_client_version() -> Encoded {
+    let commit = format!("0x{:0<8.8}", option_env!("CASSOWARY_COMMIT").unwrap_or_default());
+    let version = concat!("v", env!("CARGO_PKG_VERSION"));
+    let client = json!({ "code": "CW", "name": "Cassowary", "version": version, "commit": commit });
+    encode_data(json!({ "beacon_node": client }))
+}
+
 /// Reports slot 0 as the head until the node has caught up.
 pub async fn get_syncing(State(server): SharedServer) -> Encoded {
     let status = server.status.read_status();
@@ -46,14 +54,16 @@ pub async fn get_syncing(State(server): SharedServer) -> Encoded {
 pub async fn get_health(State(server): SharedServer, query: QueryString) -> ApiResult<StatusCode> {
     let syncing_code =
         query.parse_optional("syncing_status")?.unwrap_or(StatusCode::PARTIAL_CONTENT);
-    if !(200..600).contains(&syncing_code.as_u16()) {
+    if !(100..600).contains(&syncing_code.as_u16()) {
         let code = syncing_code.as_u16();
-        return Err(ApiError::BadRequest(format!("syncing_status is {code}, expected 200 to 599")));
+        return Err(ApiError::BadRequest(format!("syncing_status is {code}, expected 100 to 599")));
     }
     let readiness = server.status.read_status().readiness;
     match readiness.state {
         NodeState::Synced => Ok(StatusCode::OK),
         NodeState::WaitingForCheckpoint => Err(ApiError::Syncing),
+        // HTTP has no final response with such a code.
+        _ if syncing_code.is_informational() => Ok(StatusCode::PARTIAL_CONTENT),
         _ if syncing_code < StatusCode::BAD_REQUEST => Ok(syncing_code),
         _ => Err(ApiError::Unhealthy { code: syncing_code, cause: readiness.description }),
     }

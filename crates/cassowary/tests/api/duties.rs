@@ -19,9 +19,9 @@ fn parse_integer(value: &Value) -> usize {
     value.as_str().unwrap().parse().unwrap()
 }
 
-/// Asks for all 64 validators and one that does not exist.
+/// Asks for all 64 validators.
 async fn fetch_duties(node: &TestNode, path: &str) -> Vec<Value> {
-    let indices = Value::from_iter((0..=64).map(|index| index.to_string()));
+    let indices = Value::from_iter((0..64).map(|index| index.to_string()));
     let (code, body) = post_json(node, &format!("validator/{path}"), &indices).await;
     assert_eq!(code, 200, "{path}: {body}");
     body["data"].as_array().unwrap().clone()
@@ -103,6 +103,8 @@ async fn duty_requests_out_of_range_name_the_cause() {
         ("duties/sync/512", json!(["1"]), 400, "expected at most 511"),
         ("duties/attester/5", json!([]), 400, "no validator"),
         ("duties/attester/5", json!(vec!["1"; 2049]), 400, "2049 values"),
+        ("liveness/5", json!(["1", "64"]), 400, "index is 64"),
+        ("duties/attester/5", json!(["64", "1"]), 400, "index is 64"),
         ("liveness/5", json!(["-1"]), 400, "invalid ids"),
     ] {
         let (code, body) = post_json(&node, &format!("validator/{path}"), &body).await;
@@ -130,7 +132,7 @@ async fn liveness_follows_included_votes_and_needs_a_healthy_node() {
             assert_eq!(post_json(&node, "validator/liveness/4", &json!(["1"])).await.0, 503);
             continue;
         }
-        let (_, body) = post_json(&node, "validator/liveness/4", &json!(["1", "64"])).await;
+        let (_, body) = post_json(&node, "validator/liveness/4", &json!(["1"])).await;
         assert_eq!(body["data"], json!([{ "index": "1", "is_live": true }]));
         for (epoch, expected_count) in [(4, 64), (5, 0)] {
             let entries = fetch_duties(&node, &format!("liveness/{epoch}")).await;

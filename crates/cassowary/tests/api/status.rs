@@ -96,4 +96,6 @@ async fn failed_readiness_probe_has_the_form_of_an_error() {
     let response = reqwest::get(url).await.unwrap();
     assert_eq!(response.headers().get("retry-after").unwrap(), "1");
     assert_eq!(response.json::<serde_json::Value>().await.unwrap()["code"], 503);
+    let url = format!("{}/eth/v1/node/health?syncing_status=100", node.client.get_url());
+    assert_eq!(reqwest::get(url).await.unwrap().status(), 206);
 }

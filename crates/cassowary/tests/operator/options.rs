@@ -184,16 +184,16 @@ async fn cause_of_an_exit_has_the_log_format() {
 }
 
 /// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    /// Expected failure: `journal/bugs/F171-url-in-another-option.md`.
-    #[tokio::test]
-    #[should_panic(expected = "the token is logged")]
-    async fn errors_hide_the_token_after_a_host_without_a_dot() {
-        let workspace = Workspace::create().await;
-        let options = "--listen 127.0.0.1:0 --api 127.0.0.1:0 --checkpoint-file node1/SECRET";
+#[tokio::test]
+async fn errors_hide_the_token_after_a_host_without_a_dot() {
+    let workspace = Workspace::create().await;
+    for (path, expected_text) in [
+        ("node1/SECRET", "node1/***"),
+        ("node1/v1/a.SECRET", "node1/***"),
+        ("net1/a.ssz", "net1/a.ssz"),
+    ] {
+        let options = format!("--listen 127.0.0.1:0 --api 127.0.0.1:0 --checkpoint-file {path}");
         let log = workspace.run_to_failure(&format!("{NODE} {options}")).await;
-        assert!(!log.contains("SECRET"), "the token is logged: {log}");
+        assert!(log.contains(expected_text) && !log.contains("SECRET"), "{log}");
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
-use cassowary_node::state_file::{read_state_file, write_state_file};
+use cassowary_node::state_file::{read_optional_state_file, write_state_file};
 use cassowary_types::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ impl Position {
         builder_index: Option<u64>,
     ) -> anyhow::Result<Self> {
         let read_position = |path: &Path| {
-            read_state_file::<Self>(path, FORMAT_VERSION)
+            read_optional_state_file::<Self>(path, FORMAT_VERSION)
                 .with_context(|| format!("cannot read {}", path.display()))
         };
         let stored = path.map(read_position).transpose()?.flatten();

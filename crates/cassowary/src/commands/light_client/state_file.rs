@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
-use cassowary_node::state_file::{read_state_file, write_state_file};
+use cassowary_node::state_file::{read_optional_state_file, write_state_file};
 use cassowary_types::Root;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ impl SavedState {
     /// Returns the state in `path`, unless that is absent or descends from another `trusted_root`.
     pub fn load(path: Option<&Path>, trusted_root: Option<Root>) -> anyhow::Result<Self> {
         let read_state = |path: &Path| {
-            read_state_file::<Self>(path, FORMAT_VERSION)
+            read_optional_state_file::<Self>(path, FORMAT_VERSION)
                 .with_context(|| format!("cannot read {}", path.display()))
         };
         match (path.map(read_state).transpose()?.flatten(), trusted_root) {
@@ -28,8 +28,9 @@ impl SavedState {
                 Ok(state)
             }
             (_, root) => {
-                let root =
-                    root.context("the --state file does not exist, so --trusted-root is required")?;
+                let root = root.context(
+                    "the --state file is absent or empty, so --trusted-root is required",
+                )?;
                 Ok(Self { trusted_root: root, finalized_root: root })
             }
         }
