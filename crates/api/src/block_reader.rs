@@ -221,7 +221,9 @@ impl<'a> BlockReader<'a> {
                 message: block.message.compute_header(),
                 signature: block.signature,
             },
-            None => self.read_history(location, |slot| self.server.history.get_header(slot))?,
+            None => {
+                self.read_history(location, |slot| self.server.history.get_signed_header(slot))?
+            }
         };
         let root = header.message.tree_hash_root();
         Ok(HeaderEntry { root, canonical: location.is_canonical, header })

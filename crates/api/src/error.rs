@@ -74,7 +74,9 @@ impl ApiError {
     /// `subject` names what was read, such as `slot 7`.
     pub fn from_history(error: HistoryError, subject: std::fmt::Arguments) -> Self {
         match error {
-            HistoryError::NotYetVerified => Self::NotYetVerified(subject.to_string()),
+            HistoryError::NotYetVerified | HistoryError::NotHeld => {
+                Self::NotYetVerified(subject.to_string())
+            }
             HistoryError::UnverifiedProofSlot(slot) => {
                 Self::NotYetVerified(format!("slot {slot}, which the proof of {subject} needs,"))
             }

@@ -217,7 +217,7 @@ impl Server {
     /// Converts the error of a history read at `slot`, and asks backfill for an unverified slot.
     pub fn convert_slot_error(&self, error: HistoryError, slot: Slot) -> ApiError {
         match error {
-            HistoryError::NotYetVerified => self.request_slot(slot),
+            HistoryError::NotYetVerified | HistoryError::NotHeld => self.request_slot(slot),
             HistoryError::UnverifiedProofSlot(proof_slot) => self.request_slot(proof_slot),
             _ => {}
         }

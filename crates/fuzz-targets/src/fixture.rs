@@ -110,6 +110,8 @@ impl Fixture {
         for request in (0..).map_while(|index| self.history_anchor.get_chunk_request(index)) {
             let get_expected = || expected.read_chunk_response(request);
             check_answer(reader.read_chunk_response(request), get_expected);
+            let get_expected = || expected.read_records_response(request);
+            check_answer(reader.read_records_response(request), get_expected);
         }
         for period in [0, 1] {
             check_answer(reader.get_update(period), || expected.get_update(period));

@@ -110,6 +110,10 @@ pub fn check_backfill(input: &mut Input) {
 
     let mut joiner = Participant::open(MemoryDisk::default(), MemoryDisk::default());
     joiner.download_checkpoint(Timestamp::ZERO);
+    let is_complete = |joiner: &Participant| {
+        let coverage = joiner.reader.get_coverage();
+        coverage.is_complete() && coverage.are_blocks_complete()
+    };
     for round in 0..MAX_ROUND_COUNT {
         let now = ROUND_DURATION * round as u32;
         // New identities replace those that were banned or have made a false claim.
@@ -125,11 +129,11 @@ pub fn check_backfill(input: &mut Input) {
             let event = NetworkEvent::Response { id: request.id, peer: request.peer, result };
             joiner.service.handle_network_event(event, now);
         }
-        if joiner.reader.get_coverage().is_complete() {
+        if is_complete(&joiner) {
             break;
         }
     }
-    assert!(joiner.reader.get_coverage().is_complete() || !input.is_empty(), "backfill stalled");
+    assert!(is_complete(&joiner) || !input.is_empty(), "backfill stalled");
     FIXTURE
         .check_history(&joiner.reader, FIXTURE.blocks.iter().step_by(3).map(|it| it.header.slot));
 }

@@ -32,6 +32,9 @@ pub enum HistoryQuery {
     CheckpointPiece(CheckpointPieceRequest),
     /// Answered with the `BeaconBlockHeader` of the finalized checkpoint block with this root.
     Header(Root),
+    /// Like `Availability`, answered with `RecordAvailability`. Release 0.5.3 refuses this and the later queries.
+    Inventory(bool),
+    Records(ChunkRequest),
 }
 
 impl HistoryQuery {
@@ -39,11 +42,13 @@ impl HistoryQuery {
     pub fn get_item(&self) -> Option<Item> {
         match self {
             Self::Chunk(request) => Some(Item { kind: ItemKind::Chunk, index: request.index }),
+            Self::Records(request) => Some(Item { kind: ItemKind::Records, index: request.index }),
             Self::Period(request) => Some(Item { kind: ItemKind::Period, index: request.period }),
             Self::Payloads(request) => {
                 Some(ItemKind::Payloads.get_item_at(*request.slots.first()?))
             }
             Self::Availability(_)
+            | Self::Inventory(_)
             | Self::CheckpointStatus(_)
             | Self::CheckpointPiece(_)
             | Self::Header(_) => None,
@@ -115,6 +120,22 @@ pub struct Availability {
     pub payload_ranges: Vec<(Slot, Slot)>,
     /// The items that the peer has just uploaded, for each of `ItemKind::HISTORY`.
     pub recent_uploads: Vec<Bitmap>,
+}
+
+/// `Availability`, and the same claims for records.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct RecordAvailability {
+    pub availability: Availability,
+    pub records: Bitmap,
+    pub uploaded_records: Bitmap,
+}
+
+impl From<Availability> for RecordAvailability {
+    /// A peer of release 0.5.3 has the records of its chunks, and sends them with the blocks.
+    fn from(availability: Availability) -> Self {
+        let uploaded_records = availability.recent_uploads.get(1).cloned().unwrap_or_default();
+        Self { records: availability.chunks.clone(), uploaded_records, availability }
+    }
 }
 
 /// Returns the answer that replaces a response of `byte_count` bytes: that number in 4 bytes. No

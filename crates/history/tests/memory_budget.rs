@@ -13,7 +13,7 @@ use cassowary_types::p2p::PeerId;
 fn reservations_shrink_to_their_guarantee_above_the_memory_budget() {
     install_memory_budget(|| -1);
     let (mut scheduler, mut items) = (Scheduler::new(Default::default()), Inventory::default());
-    items[ItemKind::Chunk] = (0..1000).collect();
+    items[ItemKind::Records] = (0..1000).collect();
     scheduler.set_missing(items.clone());
     for peer in (0..100).map(|byte| PeerId(Root::repeat_byte(byte))) {
         scheduler.add_peer(peer, Duration::ZERO);
@@ -34,7 +34,7 @@ fn check_new_peer_among_trickling_peers(item_bytes: usize) {
     const CONNECTION_TIME_S: u64 = 3000;
     install_memory_budget(|| -1);
     let (mut scheduler, mut items) = (Scheduler::new(Default::default()), Inventory::default());
-    items[ItemKind::Chunk] = (0..1000).collect();
+    items[ItemKind::Records] = (0..1000).collect();
     scheduler.set_missing(items.clone());
     let [proven_peer, new_peer, trickling_peers @ ..] =
         [0, 1, 2, 3].map(|byte| PeerId(Root::repeat_byte(byte)));

@@ -161,7 +161,7 @@ fn read_finalized_header(server: &Server, root: Root) -> Result<BeaconBlockHeade
     let read_header =
         |slot| server.history.get_header(slot).inspect_err(|_| server.request_slot(slot));
     match server.history.find_block_slot(root).and_then(read_header) {
-        Ok(header) => Ok(header.message),
+        Ok(header) => Ok(header),
         Err(error @ HistoryError::Storage(_)) => Err(error),
         Err(_) => Err(HistoryError::NotYetVerified),
     }

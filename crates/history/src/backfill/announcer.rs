@@ -111,7 +111,7 @@ mod tests {
     #[test]
     fn upload_between_two_requests_is_announced_at_once_and_expires() {
         let (mut announcer, now) = (Announcer::default(), Timestamp::ZERO);
-        let item = Item { kind: ItemKind::Chunk, index: 7 };
+        let item = Item { kind: ItemKind::Records, index: 7 };
         announcer.push(InboundId(0), PEER, false, now);
         assert_eq!(take_due_ids(&mut announcer, now), [0]);
         announcer.record_upload(item, now);

@@ -13,12 +13,16 @@ pub const PAYLOAD_ITEM_SLOTS: u64 = 32;
 pub enum ItemKind {
     StatePiece,
     Period,
-    Chunk,
+    Records,
     Payloads,
+    /// The blocks of a chunk whose records are stored.
+    Chunk,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 4] = [Self::StatePiece, Self::Period, Self::Chunk, Self::Payloads];
+    pub const ALL: [Self; 5] =
+        [Self::StatePiece, Self::Period, Self::Records, Self::Payloads, Self::Chunk];
+    /// In the order of `Availability::recent_uploads`.
     pub const HISTORY: [Self; 3] = [Self::Period, Self::Chunk, Self::Payloads];
 
     /// Returns the number of slots that one item spans.
@@ -26,7 +30,7 @@ impl ItemKind {
         match self {
             Self::StatePiece => 1,
             Self::Period => SLOTS_PER_PERIOD,
-            Self::Chunk => SLOTS_PER_CHUNK,
+            Self::Records | Self::Chunk => SLOTS_PER_CHUNK,
             Self::Payloads => PAYLOAD_ITEM_SLOTS,
         }
     }
@@ -109,6 +113,10 @@ impl ItemSet {
 
     pub fn count_items(&self) -> u64 {
         self.words.iter().map(|word| u64::from(word.count_ones())).sum()
+    }
+
+    pub fn intersects(&self, other: &Self) -> bool {
+        self.words.iter().zip(&other.words).any(|(word, other_word)| word & other_word != 0)
     }
 
     /// Returns one more than the highest index.

@@ -21,7 +21,7 @@ pub(super) enum ClaimClass {
 impl ClaimClass {
     pub fn classify_inventory(inventory: &Inventory) -> Self {
         let has_gap = |kind| inventory[kind].count_items() < inventory[kind].get_end();
-        match has_gap(ItemKind::Chunk) || has_gap(ItemKind::Period) {
+        match has_gap(ItemKind::Records) || has_gap(ItemKind::Period) {
             true => Self::WithGaps,
             false => Self::Contiguous,
         }

@@ -98,14 +98,21 @@ impl Selector {
             return Some(item);
         }
         let order = self.order;
-        let mut candidates = ItemKind::ALL.into_iter().filter_map(|kind| {
+        // Blocks would share the link with the responses that the history's verification waits for.
+        let has_urgent_items = ItemKind::HISTORY
+            .into_iter()
+            .any(|kind| self.missing[kind].intersects(&available[kind]));
+        let kinds =
+            ItemKind::ALL.into_iter().filter(|it| *it != ItemKind::Chunk || !has_urgent_items);
+        let mut candidates = kinds.filter_map(|kind| {
             let index = self.select_index(kind, available)?;
             Some((self.ranks[kind as usize][index as usize] / ONE_HOLDER, Item { kind, index }))
         });
         let best = match order {
-            // Payloads that the swarm has follow all blocks and records, which clients need first.
+            // Payloads that the swarm has follow all records, which clients need first.
             DownloadOrder::RarestFirst => candidates.min_by_key(|&(holder_count, item)| {
-                (holder_count > 0 && item.kind == ItemKind::Payloads, holder_count, item)
+                let is_shared_payload = holder_count > 0 && item.kind == ItemKind::Payloads;
+                (is_shared_payload, holder_count, item)
             }),
             DownloadOrder::NewestFirst | DownloadOrder::HoldersOnly => candidates.next(),
         };

@@ -11,7 +11,7 @@ use super::*;
 #[test]
 fn peer_that_timed_out_once_gets_a_turn_among_renewed_forgers() {
     let (mut scheduler, mut inventory) = (Scheduler::new(Default::default()), Inventory::default());
-    inventory.insert(Item { kind: ItemKind::Chunk, index: 0 });
+    inventory.insert(Item { kind: ItemKind::Records, index: 0 });
     scheduler.set_missing(inventory.clone());
     let honest_peer = PeerId(Root::ZERO);
     let mut honest_request_count = 0;
@@ -87,7 +87,7 @@ fn count_sources(
 
 fn create_scheduler_with_many_sources() -> Scheduler {
     let mut items = Inventory::default();
-    items[ItemKind::Chunk] = (0..1000).collect();
+    items[ItemKind::Records] = (0..1000).collect();
     create_scheduler(&items, 40)
 }
 
@@ -147,7 +147,7 @@ fn delay_does_not_keep_a_node_from_using_the_slow_peers_that_it_finds() {
 #[test]
 fn common_chunks_precede_rare_payloads_of_which_a_joiner_has_a_copy() {
     let mut items = Inventory::default();
-    items[ItemKind::Chunk] = (0..100).collect();
+    items[ItemKind::Records] = (0..100).collect();
     let mut scheduler = create_scheduler(&items, 4);
     items[ItemKind::Payloads] = (0..100).collect();
     scheduler.set_missing(items.clone());
@@ -156,7 +156,7 @@ fn common_chunks_precede_rare_payloads_of_which_a_joiner_has_a_copy() {
         Claims { items, is_downloading: true, ..Claims::default() },
     );
     let requests = poll_requests(&mut scheduler, Duration::ZERO);
-    assert!(requests.iter().map(|(_, item, _)| item.kind).eq([ItemKind::Chunk; 4]));
+    assert!(requests.iter().map(|(_, item, _)| item.kind).eq([ItemKind::Records; 4]));
 }
 
 /// Downloads 20 items of 10 MB from the last of 11 peers, which takes 2 s for each. The others send
@@ -297,7 +297,7 @@ fn measure_honest_peer_delay(
     mut is_answered: impl FnMut(u32) -> bool,
 ) -> Duration {
     let mut items = Inventory::default();
-    items[ItemKind::Chunk] = (0..1000).collect();
+    items[ItemKind::Records] = (0..1000).collect();
     let mut scheduler = create_scheduler(&items, 0);
     let add_peer = |scheduler: &mut Scheduler, peer, now| {
         scheduler.add_peer(peer, now);
@@ -346,7 +346,7 @@ fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
         [(1000, true, 2), (1, true, 1), (1000, false, 24)]
     {
         let mut items = Inventory::default();
-        items[ItemKind::Chunk] = (0..item_count).collect();
+        items[ItemKind::Records] = (0..item_count).collect();
         let mut scheduler =
             Scheduler::new(SchedulerOptions { download_mbit_s: Some(0.2), ..Default::default() });
         scheduler.set_missing(items.clone());
@@ -423,7 +423,7 @@ fn peer_that_is_evicted_after_4_s_gets_a_turn_among_silent_peers() {
 /// Returns a scheduler that misses `item_count` chunks, with unproven peers that announce them.
 fn create_scheduler_with_new_peers(item_count: u64, peer_count: u8) -> Scheduler {
     let mut items = Inventory::default();
-    items[ItemKind::Chunk] = (0..item_count).collect();
+    items[ItemKind::Records] = (0..item_count).collect();
     let mut scheduler = create_scheduler(&items, 0);
     (0..peer_count).for_each(|byte| _ = connect_holder(&mut scheduler, byte, Duration::ZERO));
     scheduler

@@ -7,14 +7,14 @@ use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::{get_zero_root, merkleize_batch, merkleize_containers, pack_u64};
 use cassowary_types::{
     BeaconBlockBody, BeaconBlockHeader, ExecutionPayloadBid, Root, SeatBits, Signature,
-    SignedBeaconBlock, SyncAggregate, TreeHash,
+    SignedBeaconBlock, SyncAggregate, TreeHash, combine_last_leaf,
 };
 use typenum::Unsigned;
 
 use super::row::{AttestationRow, RowBatch};
 
 /// A block without its signatures and operations, with the nodes that prove its other fields.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockOutline {
     pub header: BeaconBlockHeader,
     pub bid: ExecutionPayloadBid,
@@ -22,8 +22,20 @@ pub struct BlockOutline {
     pub nodes: BodyNodes,
 }
 
+impl BlockOutline {
+    /// Returns the record of one block.
+    pub fn from_block(block: &SignedBeaconBlock) -> Self {
+        let body = &block.message.body;
+        let last_leaf =
+            combine_last_leaf(body.payload_attestations.tree_hash_root(), &body.operations);
+        let votes_root = hash_pair(body.attestations.tree_hash_root(), last_leaf);
+        let operations_root = hash_pair(hash_slashings(body), votes_root);
+        build_outlines(std::slice::from_ref(block), &[operations_root]).swap_remove(0)
+    }
+}
+
 /// The nodes of a body's Merkle tree that prove its bid and its sync aggregate.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct BodyNodes {
     pub(super) bid_signature_root: Root,
     pub(super) signed_bid_root: Root,
@@ -137,7 +149,7 @@ pub(super) fn hash_operations(batch: &RowBatch) -> Vec<Root> {
         std::sync::LazyLock::new(|| hash_slashings(&BeaconBlockBody::default()));
     let mut last_leaves = hash_payload_attestations(batch);
     for (leaf, block) in last_leaves.iter_mut().zip(&batch.blocks) {
-        *leaf = cassowary_types::combine_last_leaf(*leaf, &block.message.body.operations);
+        *leaf = combine_last_leaf(*leaf, &block.message.body.operations);
     }
     let votes = hash_pairs(&hash_attestations(batch), &last_leaves);
     merkleize_containers(batch.blocks.iter().zip(votes).map(|(block, votes_root)| {

@@ -2,14 +2,12 @@
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use cassowary_types::constants::{
     MAX_PERIOD_COUNT, SLOTS_PER_CHUNK, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD,
 };
-use cassowary_types::{
-    BeaconBlockHeader, Encode, FieldRoots, Period, Root, SignedBeaconBlock, Slot, TreeHash,
-};
+use cassowary_types::merkle::merkleize;
+use cassowary_types::{BeaconBlockHeader, Encode, FieldRoots, Period, Root, Slot, TreeHash};
 
 use super::codec::Input;
 use super::row::{RowBatch, RowContext};
@@ -65,7 +63,7 @@ impl ChunkRequest {
     }
 
     /// Yields the first slot of each epoch that starts in the requested slots.
-    fn iter_epoch_slots(&self) -> impl Iterator<Item = Slot> {
+    pub(super) fn iter_epoch_slots(&self) -> impl Iterator<Item = Slot> {
         self.get_slots().step_by(SLOTS_PER_EPOCH as usize)
     }
 
@@ -91,6 +89,14 @@ pub(super) fn read_roots<const COUNT: usize>(
         *root = input.read_root()?;
     }
     Ok(roots)
+}
+
+/// Splits `rows` at the start of each group.
+pub(super) fn split_into_groups(mut rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let end_row = rows.start.saturating_add(1).next_multiple_of(ROWS_PER_GROUP).min(rows.end);
+        Some(std::mem::replace(&mut rows.start, end_row)..end_row).filter(|it| !it.is_empty())
+    })
 }
 
 pub fn write_roots(output: &mut Vec<u8>, roots: &[Root]) {
@@ -119,6 +125,17 @@ impl ChunkLayout {
     }
 
     pub(super) fn read(request: ChunkRequest, input: &mut Input) -> Result<Self, VerifyError> {
+        let mut layout = Self::read_start(request, input)?;
+        let root_bytes = input.read_bytes(layout.slots.len().saturating_mul(size_of::<Root>()))?;
+        layout.roots.extend(root_bytes.as_chunks().0.iter().map(Root::from));
+        Ok(layout)
+    }
+
+    /// Reads everything but the roots of the blocks, so `roots` has only position 0.
+    pub(super) fn read_start(
+        request: ChunkRequest,
+        input: &mut Input,
+    ) -> Result<Self, VerifyError> {
         require(request.is_well_formed(), "the request is malformed")?;
         let [version] = input.read_array()?;
         require(
@@ -150,17 +167,33 @@ impl ChunkLayout {
                 Root::ZERO
             }
         };
-        let mut roots = vec![parent_root];
-        let root_bytes = input.read_bytes(slots.len().saturating_mul(size_of::<Root>()))?;
-        roots.extend(root_bytes.as_chunks().0.iter().map(Root::from));
-        Ok(Self { request, preceding_header, slots, roots })
+        Ok(Self { request, preceding_header, slots, roots: vec![parent_root] })
     }
 
     pub(super) fn write(&self, output: &mut Vec<u8>) {
+        self.write_start(output);
+        write_roots(output, self.roots.get(1..).unwrap_or_default());
+    }
+
+    pub(super) fn write_start(&self, output: &mut Vec<u8>) {
         output.push(CHUNK_FORMAT_VERSION | if self.has_start() { 0 } else { STARTS_AT_BLOCK_FLAG });
         self.slots.iter().copied().collect::<SlotSet>().ssz_append(output);
         self.preceding_header.iter().for_each(|header| header.ssz_append(output));
-        write_roots(output, self.roots.get(self.has_start().into()..).unwrap_or_default());
+        write_roots(output, self.roots.get(..(!self.has_start()).into()).unwrap_or_default());
+    }
+
+    /// Keeps the first `slot_count` slots of the chunk.
+    pub(super) fn truncate(&mut self, slot_count: u16) {
+        self.request.slot_count = slot_count.min(self.request.slot_count);
+        let row_count = self.slots.partition_point(|slot| self.request.get_slots().contains(slot));
+        self.slots.truncate(row_count);
+        self.roots.truncate(row_count.saturating_add(1));
+    }
+
+    /// Returns the rows of the blocks in `slots`.
+    pub fn get_rows(&self, slots: Range<Slot>) -> Range<usize> {
+        let count_rows_before = |end_slot| self.slots.partition_point(|slot| *slot < end_slot);
+        count_rows_before(slots.start)..count_rows_before(slots.end)
     }
 
     /// Returns false if the chunk starts at a block other than genesis, and lacks what precedes it.
@@ -200,6 +233,11 @@ impl ChunkLayout {
         self.get_covered_slots().map(get_root).collect()
     }
 
+    /// Returns the root of the tree of `get_slot_roots`.
+    pub(super) fn compute_root(&self) -> Root {
+        merkleize(&self.get_slot_roots(), CHUNK_DEPTH)
+    }
+
     /// Returns the position of each distinct checkpoint block, in the order of the field roots.
     pub fn get_checkpoint_positions(&self) -> Vec<usize> {
         let mut positions: Vec<_> =
@@ -223,13 +261,10 @@ impl ChunkLayout {
 
     /// Yields the rows of each group.
     pub fn iter_groups(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let row_count = self.slots.len();
-        (0..row_count)
-            .step_by(ROWS_PER_GROUP)
-            .map(move |row| row..row_count.min(row.saturating_add(ROWS_PER_GROUP)))
+        split_into_groups(0..self.slots.len())
     }
 
-    /// Replaces `batch` with `rows`, which start a group, and advances `payload_hash` past them.
+    /// Replaces `batch` with `rows`, of which the first is coded alone, and advances `payload_hash` past them.
     /// `visit` receives the length of the remaining input after each row.
     pub(super) fn read_group(
         &self,
@@ -253,122 +288,5 @@ impl ChunkLayout {
         input: &mut Input,
     ) -> Result<Vec<FieldRoots>, VerifyError> {
         self.get_checkpoint_positions().iter().map(|_| read_roots(input)).collect()
-    }
-}
-
-/// The unverified contents of a chunk response.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct ChunkContents {
-    /// The last block before the chunk. Chunk 0 has none, nor has one that starts at a block.
-    pub preceding_header: Option<BeaconBlockHeader>,
-    pub blocks: Vec<Arc<SignedBeaconBlock>>,
-    /// One entry for each distinct checkpoint block, in slot order.
-    pub checkpoint_field_roots: Vec<FieldRoots>,
-    pub branch: Option<ChunkBranch>,
-}
-
-impl ChunkContents {
-    pub fn decode(request: ChunkRequest, response: &[u8]) -> Result<Self, VerifyError> {
-        let (body, branch) = request.split_branch(response)?;
-        let mut input = Input(body);
-        let layout = ChunkLayout::read(request, &mut input)?;
-        let checkpoint_field_roots = layout.read_field_roots(&mut input)?;
-        let (mut blocks, mut payload_hash, mut batch) =
-            (Vec::new(), Root::ZERO, RowBatch::default());
-        for rows in layout.iter_groups() {
-            layout.read_group(rows, &mut input, &mut payload_hash, &mut batch, drop)?;
-            for index in 0..batch.blocks.len() {
-                blocks.push(Arc::new(batch.build_block(index)?));
-            }
-        }
-        require(input.0.is_empty(), "the response has trailing bytes")?;
-        Ok(Self {
-            preceding_header: layout.preceding_header,
-            blocks,
-            checkpoint_field_roots,
-            branch,
-        })
-    }
-
-    /// Returns the chunk of `request` with the consecutive `records`. It starts at the first of them, unless
-    /// that is genesis or precedes the chunk.
-    pub fn from_records<'a>(
-        request: ChunkRequest,
-        records: impl Iterator<Item = (&'a Arc<SignedBeaconBlock>, &'a FieldRoots)>,
-    ) -> Self {
-        let (slots, mut contents, mut records) =
-            (request.get_slots(), Self::default(), records.peekable());
-        while let Some((block, field_roots)) = records.next() {
-            let slot = block.message.slot;
-            if slot < slots.start {
-                contents.preceding_header = Some(block.message.compute_header());
-            } else {
-                contents.blocks.push(block.clone());
-            }
-            let child_slot = records.peek().map_or(slots.end, |(child, _)| child.message.slot);
-            if request.iter_epoch_slots().any(|it| (slot..child_slot).contains(&it)) {
-                contents.checkpoint_field_roots.push(*field_roots);
-            }
-        }
-        contents
-    }
-
-    /// Returns the union of two `parts` of one chunk, or `None` if slots lie between them or they are
-    /// of different chains.
-    pub fn join(parts: [(ChunkRequest, Self); 2]) -> Option<(ChunkRequest, Self)> {
-        let mut parts =
-            parts.map(|(request, contents)| (contents.compute_layout(request), contents));
-        parts.sort_by_key(|(layout, _)| (layout.get_covered_slots().start, !layout.has_start()));
-        let [(layout, mut contents), (later_layout, later)] = parts;
-        let (slots, later_slots) = (layout.get_covered_slots(), later_layout.get_covered_slots());
-        let common_slot = slots.end.min(later_slots.end).checked_sub(1)?;
-        if later_slots.start > slots.end
-            || layout.get_root_at(common_slot) != later_layout.get_root_at(common_slot)
-        {
-            return None;
-        }
-        contents.blocks.extend(later.blocks.into_iter().filter(|it| it.message.slot >= slots.end));
-        for field_roots in later.checkpoint_field_roots {
-            if !contents.checkpoint_field_roots.contains(&field_roots) {
-                contents.checkpoint_field_roots.push(field_roots);
-            }
-        }
-        Some((layout.request.max(later_layout.request), contents))
-    }
-
-    /// Returns the layout for `request`. Only the last block is hashed; children name the others.
-    pub fn compute_layout(&self, request: ChunkRequest) -> ChunkLayout {
-        let blocks = self.blocks.iter().map(|block| &block.message);
-        let mut roots = Vec::from_iter(self.preceding_header.map(|header| header.tree_hash_root()));
-        roots.extend(blocks.clone().skip(roots.len()).map(|block| block.parent_root));
-        roots.extend(blocks.clone().next_back().map(TreeHash::tree_hash_root));
-        let slots = blocks.map(|block| block.slot).collect();
-        ChunkLayout { request, preceding_header: self.preceding_header, slots, roots }
-    }
-
-    /// Fails for blocks that no valid chain has: the first is not the child of `preceding_header`,
-    /// a bid is for another block, or the indices of a slashing do not increase.
-    pub fn encode(&self) -> Result<Vec<u8>, VerifyError> {
-        // The encoding does not depend on the request.
-        let layout =
-            self.compute_layout(ChunkRequest { index: 0, slot_count: 0, has_branch: false });
-        let mut output = Vec::new();
-        layout.write(&mut output);
-        write_roots(&mut output, self.checkpoint_field_roots.as_flattened());
-        let mut payload_hash = Root::ZERO;
-        for (row, block) in self.blocks.iter().enumerate() {
-            let previous_attestations = match row % ROWS_PER_GROUP {
-                0 => [].as_slice(),
-                _ => &get_checked(&self.blocks, row.wrapping_sub(1))?.message.body.attestations,
-            };
-            layout.get_row_context(row, payload_hash)?.write_row(
-                &mut output,
-                block,
-                previous_attestations,
-            )?;
-            payload_hash = block.message.get_bid().payload_hash;
-        }
-        self.branch.iter().for_each(|branch| write_roots(&mut output, branch));
-        Ok(output)
     }
 }

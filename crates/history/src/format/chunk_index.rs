@@ -160,7 +160,7 @@ impl ChunkIndex {
         subtree.iter_branch((slot % SLOTS_PER_SUBTREE) as usize).chain(upper_branch)
     }
 
-    fn get_offset(&self, row: usize) -> usize {
+    pub(super) fn get_offset(&self, row: usize) -> usize {
         self.row_offsets[row] as usize
     }
 
@@ -275,11 +275,8 @@ impl ChunkIndex {
     /// Rows refer only to earlier ones, so they are copied unchanged.
     pub fn truncate_body(&self, body: &[u8], slot_count: u16) -> Result<Vec<u8>, VerifyError> {
         let mut layout = self.decode_layout(body)?;
-        layout.request.slot_count = slot_count.min(layout.request.slot_count);
-        let row_count =
-            layout.slots.partition_point(|slot| layout.request.get_slots().contains(slot));
-        layout.slots.truncate(row_count);
-        layout.roots.truncate(row_count + 1);
+        layout.truncate(slot_count);
+        let row_count = layout.slots.len();
         let mut output = Vec::with_capacity(body.len());
         layout.write(&mut output);
         let field_roots_length = layout.get_checkpoint_positions().len() * FIELD_ROOTS_BYTES;

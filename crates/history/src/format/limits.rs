@@ -10,3 +10,8 @@ pub const MAX_PERIOD_RECORD_BYTES: usize = 52 * 1024;
 pub const MAX_PAYLOAD_RESPONSE_BYTES: usize = MAX_PAYLOAD_BYTES + 1024;
 /// Only a response with one payload exceeds this size.
 pub const TARGET_PAYLOAD_RESPONSE_BYTES: usize = 1024 * 1024;
+/// Upper bound of the records of a chunk. Typical ones have 77 KB.
+pub const MAX_RECORDS_RESPONSE_BYTES: usize = 128 * 1024;
+/// A request for blocks with this `max_bytes` gets at least one. A row has at most 170 KB, and 8 KiB more for each
+/// doubling of the validator keys beyond 2^21.
+pub const MIN_BLOCKS_RESPONSE_LIMIT: usize = 256 * 1024;

@@ -6,16 +6,20 @@
 mod anchor;
 mod bitfield;
 mod block_hash;
+mod block_piece;
 mod chunk;
 mod chunk_index;
 mod chunk_verifier;
 mod codec;
+mod contents;
 mod limits;
 mod payload;
 mod period;
+mod record_row;
 mod records;
 mod row;
 mod slot_set;
+mod summary;
 #[cfg(test)]
 mod tests;
 
@@ -23,14 +27,18 @@ use std::slice::SliceIndex;
 
 pub use anchor::{AnchorData, HistoryAnchor};
 pub use block_hash::{BlockOutline, BodyNodes};
+pub use block_piece::{BlockCommitments, BlocksRequest, VerifiedBlocks};
 pub use cassowary_types::get_root_prefix;
 pub use chunk::*;
 pub use chunk_index::{ChunkIndex, RowTable};
-pub use chunk_verifier::{ChunkSummary, VerifiedChunk};
+pub use chunk_verifier::VerifiedChunk;
+pub use contents::{ChunkContents, ChunkRow};
 pub use limits::*;
 pub use payload::*;
 pub use period::*;
+pub use records::{RecordContents, VerifiedRecords, encode_records_response};
 pub use slot_set::SlotSet;
+pub use summary::ChunkSummary;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerifyError {

@@ -117,7 +117,7 @@ fn build_list<T, Limit: Unsigned>(items: Vec<T>) -> Result<VariableList<T, Limit
     VariableList::new(items).map_err(|_| VerifyError::Invalid("a list exceeds its limit"))
 }
 
-fn write_seat_bits(output: &mut Vec<u8>, bits: &SeatBits) {
+pub(super) fn write_seat_bits(output: &mut Vec<u8>, bits: &SeatBits) {
     write_bitfield(output, bits.as_slice(), bits.len());
 }
 

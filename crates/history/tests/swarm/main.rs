@@ -59,7 +59,7 @@ fn newest_first_completes_and_costs_the_holders_more() {
 fn downloading_peers_that_announce_nothing_do_not_end_the_search() {
     let (mut scheduler, now) = (Scheduler::new(Default::default()), Timestamp::ZERO);
     let mut missing = Inventory::default();
-    missing[ItemKind::Chunk] = (0..100).collect();
+    missing[ItemKind::Records] = (0..100).collect();
     scheduler.set_missing(missing);
     for peer in (0..40).map(|byte| PeerId(Root::repeat_byte(byte))) {
         scheduler.add_peer(peer, now);

@@ -154,7 +154,7 @@ impl Swarm {
     fn new(scenario: Scenario) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(scenario.seed);
         let mut everything = Inventory::default();
-        everything[ItemKind::Chunk] = (0..scenario.chunk_count).collect();
+        everything[ItemKind::Records] = (0..scenario.chunk_count).collect();
         let hostile_roles = [Role::Forging, Role::Forging, Role::Silent].into_iter().cycle();
         let roles = std::iter::repeat_n(Role::Holder, scenario.holder_count)
             .chain(std::iter::repeat_n(Role::Joiner, scenario.joiner_count))

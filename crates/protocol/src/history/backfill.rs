@@ -2,7 +2,7 @@
 //!
 //! One write job runs at a time. What is verified meanwhile shares the next one's fsync.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +12,13 @@ use cassowary_history::backfill::{
     Action, Failure, Item, ItemKind, Scheduler, SchedulerOptions, Ticket,
 };
 use cassowary_history::messages::{
-    Availability, HistoryQuery, MAX_AVAILABILITY_BYTES, decode_size_notice,
+    Availability, HistoryQuery, MAX_AVAILABILITY_BYTES, RecordAvailability, decode_size_notice,
 };
 use cassowary_history::{HistoryAnchor, PayloadRequest};
 use cassowary_state::Anchor;
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId, RequestError};
+use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId, Refusal, RequestError};
 use cassowary_types::{Decode, DecodeError, Slot, Timestamp};
 
 use super::coverage::{MissingPayloads, build_availability, list_claims, list_missing};
@@ -46,9 +46,11 @@ pub(super) struct Backfill {
     /// The version of the coverage from which the missing items were listed.
     coverage_version: Option<u64>,
     next_refresh_time: Timestamp,
-    availability: Availability,
+    availability: RecordAvailability,
     /// The last announcement of each connected peer.
-    peer_availabilities: BTreeMap<PeerId, Availability>,
+    peer_availabilities: BTreeMap<PeerId, RecordAvailability>,
+    /// The connected peers of release 0.5.3, which send records only with their blocks.
+    legacy_peers: BTreeSet<PeerId>,
     advertised: HistoryCoverage,
     progress: HistoryProgress,
     meter: DownloadMeter,
@@ -69,7 +71,8 @@ impl Backfill {
             missing_payloads: MissingPayloads::new(),
             coverage_version: None,
             next_refresh_time: Timestamp::ZERO,
-            availability: Availability::default(),
+            availability: RecordAvailability::default(),
+            legacy_peers: BTreeSet::new(),
             peer_availabilities: BTreeMap::new(),
             advertised: HistoryCoverage::default(),
             progress: HistoryProgress::default(),
@@ -78,7 +81,7 @@ impl Backfill {
         }
     }
 
-    pub fn get_availability(&self) -> &Availability {
+    pub fn get_availability(&self) -> &RecordAvailability {
         &self.availability
     }
 
@@ -88,7 +91,7 @@ impl Backfill {
 
     pub fn set_finalized(&mut self, anchor: Anchor) {
         self.unarchived = Some(anchor);
-        self.progress.is_complete = false;
+        (self.progress.is_complete, self.progress.are_blocks_complete) = (false, false);
     }
 
     pub fn start_link(&mut self, link: LinkDownload, anchor: HistoryAnchor, now: Timestamp) {
@@ -108,8 +111,8 @@ impl Backfill {
     pub fn prioritize_slot(&mut self, slot: Slot) {
         // A slot is verified once its child is, which can lie in the next chunk.
         self.scheduler
-            .prioritize(ItemKind::Chunk.get_item_at(slot.saturating_add(SLOTS_PER_EPOCH)));
-        for kind in ItemKind::HISTORY {
+            .prioritize(ItemKind::Records.get_item_at(slot.saturating_add(SLOTS_PER_EPOCH)));
+        for kind in [ItemKind::Period, ItemKind::Records, ItemKind::Payloads, ItemKind::Chunk] {
             self.scheduler.prioritize(kind.get_item_at(slot));
         }
     }
@@ -117,14 +120,20 @@ impl Backfill {
     pub fn handle_availability(
         &mut self,
         peer: PeerId,
-        response: Option<Bytes>,
+        is_legacy: bool,
+        response: Result<Bytes, RequestError>,
         now: Timestamp,
     ) -> Result<(), DecodeError> {
         // After a lost announcement, the next request must not wait for a further change.
         self.peer_availabilities.remove(&peer);
-        self.scheduler.finish_poll(peer, now + POLL_RETRY_INTERVAL);
-        let Some(bytes) = response else { return Ok(()) };
-        let availability = Availability::from_ssz_bytes(&bytes)?;
+        let is_invalid = response == Err(RequestError::Refused(Refusal::InvalidRequest));
+        let is_retried = is_invalid && self.legacy_peers.insert(peer);
+        self.scheduler.finish_poll(peer, if is_retried { now } else { now + POLL_RETRY_INTERVAL });
+        let Ok(bytes) = response else { return Ok(()) };
+        let availability = match is_legacy {
+            true => Availability::from_ssz_bytes(&bytes)?.into(),
+            false => RecordAvailability::from_ssz_bytes(&bytes)?,
+        };
         if let Some(anchor) = &self.anchor {
             let claims = list_claims(&availability, anchor, &self.missing_payloads);
             self.scheduler.handle_announcement(peer, claims, now);
@@ -144,6 +153,7 @@ impl Backfill {
 
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.scheduler.remove_peer(peer);
+        self.legacy_peers.remove(&peer);
         self.peer_availabilities.remove(&peer);
     }
 
@@ -159,7 +169,8 @@ impl Backfill {
             Ok(response) => match decode_size_notice(&response) {
                 Some(byte_count) => Failure::TooLarge { byte_count },
                 None => {
-                    self.meter.record_response(request.item.kind, response.len(), now);
+                    let kind = request.query.get_item().unwrap_or(request.item).kind;
+                    self.meter.record_response(kind, response.len(), now);
                     metrics::counter!("cassowary_history_downloaded_bytes_total")
                         .increment(response.len() as u64);
                     let item_bytes = request.query.get_item_length(&response, request.max_bytes);
@@ -181,7 +192,11 @@ impl Backfill {
         self.meter.record_elements(kind, element_count);
         match (&mut self.link, item) {
             (Some(link), VerifiedItem::Chunk(chunk)) => {
-                link.chunk = Some(chunk);
+                link.records = Some(chunk.get_records().clone().into());
+                self.scheduler.handle_stored(ticket, now);
+            }
+            (Some(link), VerifiedItem::Records(records)) => {
+                link.records = Some(records);
                 self.scheduler.handle_stored(ticket, now);
             }
             // The response to a link's request has arrived after its timeout.
@@ -198,9 +213,10 @@ impl Backfill {
             *stored_count = stored_count.saturating_add(written.tickets.len() as u32);
         }
         written.tickets.iter().for_each(|ticket| self.scheduler.handle_stored(*ticket, now));
+        let missing = self.scheduler.get_missing();
         if written.tickets.is_empty()
             || written.is_new_anchor
-            || self.scheduler.get_missing().is_empty()
+            || missing.count_items() == missing[ItemKind::Chunk].count_items()
         {
             self.next_refresh_time = now;
         }
@@ -234,10 +250,17 @@ impl Backfill {
         for action in self.scheduler.poll_actions(now) {
             match action {
                 Action::Poll { peer } => {
-                    let query =
-                        HistoryQuery::Availability(self.peer_availabilities.contains_key(&peer));
-                    let (timeout, purpose) =
-                        (MAX_ANNOUNCEMENT_INTERVAL + POLL_TIMEOUT, Purpose::Availability);
+                    let is_legacy = self.legacy_peers.contains(&peer);
+                    let create_query = if is_legacy {
+                        HistoryQuery::Availability
+                    } else {
+                        HistoryQuery::Inventory
+                    };
+                    let query = create_query(self.peer_availabilities.contains_key(&peer));
+                    let (timeout, purpose) = (
+                        MAX_ANNOUNCEMENT_INTERVAL + POLL_TIMEOUT,
+                        Purpose::Availability { is_legacy },
+                    );
                     outbox.send_query(peer, query, MAX_AVAILABILITY_BYTES, timeout, purpose);
                 }
                 Action::Request { ticket, peer, item, max_bytes, timeout } => {
@@ -268,13 +291,20 @@ impl Backfill {
     ) -> Option<ItemRequest> {
         let anchor = self.anchor.clone()?;
         let query = match item.kind {
-            ItemKind::Chunk => HistoryQuery::Chunk(anchor.get_chunk_request(item.index)?),
+            ItemKind::Records if !self.legacy_peers.contains(&peer) => {
+                HistoryQuery::Records(anchor.get_chunk_request(item.index)?)
+            }
+            ItemKind::Records | ItemKind::Chunk => {
+                HistoryQuery::Chunk(anchor.get_chunk_request(item.index)?)
+            }
             ItemKind::Period => HistoryQuery::Period(anchor.get_period_request(item.index)?),
             ItemKind::Payloads => {
                 let missing_slots = self.missing_payloads.get(&item.index)?;
                 // A response is a prefix, so a slot that the peer lacks would hide the later ones.
-                let ranges =
-                    self.peer_availabilities.get(&peer).map_or(&[][..], |it| &it.payload_ranges);
+                let ranges = self
+                    .peer_availabilities
+                    .get(&peer)
+                    .map_or(&[][..], |it| &it.availability.payload_ranges);
                 let is_announced =
                     |slot: &Slot| ranges.iter().any(|(first, last)| (first..=last).contains(&slot));
                 let slots = Vec::from_iter(missing_slots.iter().copied().filter(is_announced));
@@ -293,35 +323,39 @@ impl Backfill {
         let (missing, missing_payloads) = list_missing(&coverage);
         let availability = build_availability(&coverage, &missing);
         let missing_count = missing.count_items();
+        let unverified_count = missing_count - missing[ItemKind::Chunk].count_items();
         self.coverage_version = Some(coverage.get_version());
         self.next_refresh_time =
             now + MIN_REFRESH_INTERVAL + REFRESH_TIME_PER_ITEM.mul_f64(missing_count as f64);
         self.availability = availability.clone();
 
-        let advertised = if !missing[ItemKind::Chunk].is_empty() {
-            HistoryCoverage::Partial
-        } else if coverage.has_all_chunks() {
-            HistoryCoverage::Complete
-        } else {
-            HistoryCoverage::Recent
-        };
+        let advertised =
+            if !missing[ItemKind::Records].is_empty() || !missing[ItemKind::Chunk].is_empty() {
+                HistoryCoverage::Partial
+            } else if coverage.has_all_chunks() {
+                HistoryCoverage::Complete
+            } else {
+                HistoryCoverage::Recent
+            };
         if std::mem::replace(&mut self.advertised, advertised) != advertised {
             outbox.send_command(NetworkCommand::AdvertiseHistory(advertised));
         }
 
         // Stored history is served at once, but verifying more needs the first `set_finalized`.
         let anchor_slot = self.anchor.as_ref().map(|anchor| anchor.get_slot());
-        let is_anchor_current = anchor_slot == Some(availability.anchor_slot);
-        if let Some((start_time, item_count)) = self.download.take_if(|_| missing_count == 0) {
+        let is_anchor_current = anchor_slot == Some(availability.availability.anchor_slot);
+        if let Some((start_time, item_count)) = self.download.take_if(|_| unverified_count == 0) {
             let elapsed_s = now.saturating_sub(start_time).as_secs_f32();
             tracing::info!(item_count, elapsed_s, "history is verified");
-        } else if missing_count > 0 && is_anchor_current {
+        } else if unverified_count > 0 && is_anchor_current {
             self.download.get_or_insert((now, 0));
         }
         self.progress = HistoryProgress {
-            is_complete: is_anchor_current && missing_count == 0 && self.unarchived.is_none(),
-            are_blocks_complete: is_anchor_current && coverage.are_blocks_complete(),
-            missing_chunk_count: missing[ItemKind::Chunk].count_items(),
+            is_complete: is_anchor_current && unverified_count == 0 && self.unarchived.is_none(),
+            are_blocks_complete: is_anchor_current
+                && coverage.are_blocks_complete()
+                && self.unarchived.is_none(),
+            missing_chunk_count: missing[ItemKind::Records].count_items(),
             missing_period_count: missing[ItemKind::Period].count_items(),
             missing_payload_count: missing_payloads.values().map(Vec::len).sum::<usize>() as u64,
             ..self.progress

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use cassowary_history::HistoryAnchor;
 use cassowary_history::backfill::{Claims, Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};
-use cassowary_history::messages::{Availability, Bitmap, MAX_ANNOUNCED_PAYLOAD_RANGES};
+use cassowary_history::messages::{
+    Availability, Bitmap, MAX_ANNOUNCED_PAYLOAD_RANGES, RecordAvailability,
+};
 use cassowary_storage::HistoryCoverage;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{Slot, get_period};
@@ -21,43 +23,49 @@ pub(super) fn list_missing(coverage: &HistoryCoverage) -> (Inventory, MissingPay
         }
     }
     let mut missing = Inventory::default();
-    missing[ItemKind::Chunk] = coverage.get_missing_chunks().iter().map(|it| it.index).collect();
+    missing[ItemKind::Records] = coverage.get_missing_records().iter().map(|it| it.index).collect();
+    missing[ItemKind::Chunk] = coverage.get_missing_blocks().iter().map(|it| it.index).collect();
     missing[ItemKind::Period] = coverage.get_missing_periods().iter().map(|it| it.period).collect();
     missing[ItemKind::Payloads] = payloads.keys().copied().collect();
     (missing, payloads)
 }
 
 /// Returns what a node with `coverage` announces. It holds no current version of `missing` items.
-pub fn build_availability(coverage: &HistoryCoverage, missing: &Inventory) -> Availability {
+pub fn build_availability(coverage: &HistoryCoverage, missing: &Inventory) -> RecordAvailability {
     let Some(anchor_slot) = coverage.get_anchor_header().map(|header| header.slot) else {
-        return Availability { is_downloading: true, ..Availability::default() };
+        return Availability { is_downloading: true, ..Availability::default() }.into();
     };
-    let is_chunk_held = |index: &u64| {
-        let slot_count = (anchor_slot + 1 - index * SLOTS_PER_CHUNK).min(SLOTS_PER_CHUNK);
-        u64::from(coverage.get_chunk_slot_count(*index)) == slot_count
-            && !missing[ItemKind::Chunk].contains(*index)
+    let list_chunks = |get_slot_count: fn(&HistoryCoverage, u64) -> u16| {
+        let is_held = |index: &u64| {
+            let slot_count = (anchor_slot + 1 - index * SLOTS_PER_CHUNK).min(SLOTS_PER_CHUNK);
+            u64::from(get_slot_count(coverage, *index)) == slot_count
+                && !missing[ItemKind::Records].contains(*index)
+        };
+        Bitmap::new(&(0..=anchor_slot / SLOTS_PER_CHUNK).filter(is_held).collect())
     };
     let is_period_held = |period: &u64| coverage.has_current_period(*period);
     let anchor_period = get_period(anchor_slot);
     let recent_periods = (anchor_period.saturating_sub(1)..=anchor_period).filter(is_period_held);
     let payload_ranges = coverage.get_payload_ranges();
     let skipped_range_count = payload_ranges.len().saturating_sub(MAX_ANNOUNCED_PAYLOAD_RANGES);
-    Availability {
+    let availability = Availability {
         anchor_slot,
         is_downloading: !missing.is_empty(),
-        chunks: Bitmap::new(&(0..=anchor_slot / SLOTS_PER_CHUNK).filter(is_chunk_held).collect()),
+        chunks: list_chunks(HistoryCoverage::get_chunk_slot_count),
         periods: Bitmap::new(&(0..anchor_period).filter(is_period_held).collect()),
         recent_periods: recent_periods.filter_map(|it| coverage.get_stored_period(it)).collect(),
         payload_ranges: (payload_ranges.into_iter().skip(skipped_range_count))
             .map(|range| range.into_inner())
             .collect(),
         recent_uploads: Vec::new(),
-    }
+    };
+    let records = list_chunks(HistoryCoverage::get_record_slot_count);
+    RecordAvailability { availability, records, uploaded_records: Bitmap::default() }
 }
 
 /// Returns the items whose requests under `anchor` a peer with `availability` can answer.
 pub(super) fn list_claims(
-    availability: &Availability,
+    RecordAvailability { availability, records, uploaded_records }: &RecordAvailability,
     anchor: &HistoryAnchor,
     missing_payloads: &MissingPayloads,
 ) -> Claims {
@@ -72,6 +80,7 @@ pub(super) fn list_claims(
         peer_period * SLOTS_PER_PERIOD / SLOTS_PER_CHUNK
     };
     let mut claims = Inventory::default();
+    claims[ItemKind::Records] = records.to_set(chunk_end);
     claims[ItemKind::Chunk] = availability.chunks.to_set(chunk_end);
     claims[ItemKind::Period] = availability.periods.to_set(own_period);
     for request in &availability.recent_periods {
@@ -84,7 +93,8 @@ pub(super) fn list_claims(
     claims[ItemKind::Payloads] =
         list_payload_claims(&availability.payload_ranges, own_slot, missing_payloads);
     let mut recent_uploads = Inventory::default();
-    for (kind, bitmap) in ItemKind::HISTORY.into_iter().zip(&availability.recent_uploads) {
+    let bitmaps = ItemKind::HISTORY.into_iter().zip(&availability.recent_uploads);
+    for (kind, bitmap) in bitmaps.chain([(ItemKind::Records, uploaded_records)]) {
         recent_uploads[kind] = bitmap.to_set(kind.get_item_at(own_slot).index + 1);
     }
     Claims { items: claims, recent_uploads, is_downloading: availability.is_downloading }

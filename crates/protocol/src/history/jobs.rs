@@ -7,7 +7,7 @@ use cassowary_history::backfill::{Item, ItemKind, Ticket};
 use cassowary_history::checkpoint::encode_checkpoint_piece;
 use cassowary_history::messages::HistoryQuery;
 use cassowary_history::{
-    HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod, VerifyError,
+    HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod, VerifiedRecords, VerifyError,
 };
 use cassowary_state::Anchor;
 use cassowary_storage::{
@@ -38,8 +38,8 @@ pub struct JobContext {
     pub(crate) reader: HistoryReader,
     pub(super) snapshots: SnapshotStore,
     chain: ChainStore,
-    /// The root of a distant checkpoint, and the chunk that links the stored history to it.
-    pub(super) link: Mutex<Option<(Root, Box<VerifiedChunk>)>>,
+    /// The root of a distant checkpoint, and the records that link the stored history to it.
+    pub(super) link: Mutex<Option<(Root, Box<VerifiedRecords>)>>,
 }
 
 pub struct Job(pub(super) Box<Task>);
@@ -56,6 +56,7 @@ pub(super) struct ItemRequest {
 }
 
 pub(super) enum VerifiedItem {
+    Records(Box<VerifiedRecords>),
     Chunk(Box<VerifiedChunk>),
     Period(VerifiedPeriod),
     Payloads(VerifiedPayloads),
@@ -65,6 +66,7 @@ impl VerifiedItem {
     /// Returns the kind, and the number of chunks, period records or single payloads.
     pub fn count_elements(&self) -> (ItemKind, usize) {
         match self {
+            Self::Records(_) => (ItemKind::Records, 1),
             Self::Chunk(_) => (ItemKind::Chunk, 1),
             Self::Period(_) => (ItemKind::Period, 1),
             Self::Payloads(payloads) => (ItemKind::Payloads, payloads.get_envelopes().len()),
@@ -153,6 +155,7 @@ fn convert_to_refusal(error: HistoryError) -> Refusal {
     match error {
         HistoryError::NotYetVerified
         | HistoryError::UnverifiedProofSlot(_)
+        | HistoryError::NotHeld
         | HistoryError::NotFound(_) => Refusal::Unavailable,
         HistoryError::Pruned => Refusal::Expired,
         HistoryError::BadRequest(_) => Refusal::InvalidRequest,
@@ -204,6 +207,9 @@ impl JobContext {
             Err(error) => return describe_forgery(&error),
         };
         let result = match query {
+            HistoryQuery::Records(request) => {
+                anchor.verify_records(request, response).map(Box::new).map(VerifiedItem::Records)
+            }
             HistoryQuery::Chunk(request) => {
                 anchor.verify_chunk(request, response).map(Box::new).map(VerifiedItem::Chunk)
             }
@@ -232,6 +238,7 @@ impl JobContext {
         let mut tickets = Vec::with_capacity(items.len());
         for (ticket, item) in items {
             match &item {
+                VerifiedItem::Records(records) => store.put_records(records)?,
                 VerifiedItem::Chunk(chunk) => store.put_chunk(chunk)?,
                 VerifiedItem::Period(period) => store.put_period(period)?,
                 VerifiedItem::Payloads(payloads) => store.put_payloads(payloads)?,
@@ -270,6 +277,7 @@ impl JobContext {
         match read {
             Read::Item { query, max_bytes } => {
                 let result = match &query {
+                    HistoryQuery::Records(request) => self.reader.read_records_response(*request),
                     HistoryQuery::Chunk(request) => self.reader.read_chunk_response(*request),
                     HistoryQuery::Period(request) => self.reader.read_period_response(*request),
                     HistoryQuery::Payloads(request) => self.reader.read_payload_response(request),
@@ -290,7 +298,7 @@ impl JobContext {
             Read::Header { root } => {
                 let slot = self.reader.find_block_slot(root).map_err(convert_to_refusal)?;
                 let header = self.reader.get_header(slot).map_err(convert_to_refusal)?;
-                Ok(header.message.as_ssz_bytes().into())
+                Ok(header.as_ssz_bytes().into())
             }
         }
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use cassowary_history::VerifiedChunk;
+use cassowary_history::VerifiedRecords;
 use cassowary_history::backfill::{Inventory, Item, ItemKind};
 use cassowary_state::Anchor;
 use cassowary_types::Timestamp;
@@ -18,7 +18,7 @@ const TOTAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct LinkDownload {
     pub anchor: Anchor,
-    pub chunk: Option<Box<VerifiedChunk>>,
+    pub records: Option<Box<VerifiedRecords>>,
     index: u64,
     start_time: Timestamp,
     /// When a peer was last seen to announce the chunk.
@@ -27,12 +27,12 @@ pub(super) struct LinkDownload {
 
 impl LinkDownload {
     pub fn new(anchor: Anchor, index: u64, now: Timestamp) -> Self {
-        Self { anchor, chunk: None, index, start_time: now, source_time: now }
+        Self { anchor, records: None, index, start_time: now, source_time: now }
     }
 
     pub fn list_missing(&self) -> Inventory {
         let mut missing = Inventory::default();
-        missing.insert(Item { kind: ItemKind::Chunk, index: self.index });
+        missing.insert(Item { kind: ItemKind::Records, index: self.index });
         missing
     }
 
@@ -44,6 +44,6 @@ impl LinkDownload {
         if has_source {
             self.source_time = now;
         }
-        self.chunk.is_some() || now >= self.get_deadline()
+        self.records.is_some() || now >= self.get_deadline()
     }
 }

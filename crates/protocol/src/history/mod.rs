@@ -136,12 +136,12 @@ impl HistoryService {
 
     fn poll_link_download(&mut self, now: Timestamp) {
         let Some(link) = self.backfill.take_finished_link(now) else { return };
-        if link.chunk.is_none() {
+        if link.records.is_none() {
             tracing::warn!(
                 "no peer has delivered the link; the stored slots of its period are not served until one does"
             );
         }
-        *self.context.link.lock() = link.chunk.map(|chunk| (link.anchor.checkpoint.root, chunk));
+        *self.context.link.lock() = link.records.map(|it| (link.anchor.checkpoint.root, it));
         self.outbox.push(Output::Checkpoint(Ok(link.anchor)));
     }
 
@@ -262,8 +262,10 @@ impl HistoryService {
         }
         let describe = |error| (peer, format!("the response does not decode: {error:?}"));
         match (purpose, &mut self.download) {
-            (Purpose::Availability, _) if self.peers.contains(&peer) => {
-                self.backfill.handle_availability(peer, result.ok(), now).map_err(describe)?;
+            (Purpose::Availability { is_legacy }, _) if self.peers.contains(&peer) => {
+                self.backfill
+                    .handle_availability(peer, is_legacy, result, now)
+                    .map_err(describe)?;
             }
             (Purpose::Item(request), _) => {
                 self.backfill.handle_item(request, result, &mut self.outbox, now);
@@ -286,7 +288,9 @@ impl HistoryService {
                 Err(error) => download.scheduler.handle_failure(ticket, error.into(), now),
             },
             (
-                Purpose::Availability | Purpose::CheckpointStatus | Purpose::CheckpointPiece(..),
+                Purpose::Availability { .. }
+                | Purpose::CheckpointStatus
+                | Purpose::CheckpointPiece(..),
                 _,
             ) => {}
         }

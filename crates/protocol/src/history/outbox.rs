@@ -28,7 +28,7 @@ pub enum Output {
 }
 
 pub(super) enum Purpose {
-    Availability,
+    Availability { is_legacy: bool },
     Item(ItemRequest),
     CheckpointStatus,
     CheckpointPiece(Ticket, Item),
@@ -71,7 +71,7 @@ impl Outbox {
         let id = RequestId(self.next_request_id);
         self.next_request_id += 1;
         let service = match purpose {
-            Purpose::Availability | Purpose::Item(_) => Service::History,
+            Purpose::Availability { .. } | Purpose::Item(_) => Service::History,
             Purpose::CheckpointStatus | Purpose::CheckpointPiece(..) | Purpose::Header(_) => {
                 Service::Checkpoint
             }

@@ -15,12 +15,13 @@ const PAYLOAD_SAMPLE_COUNT: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryProgress {
-    /// Whether the newest finalized anchor is archived and nothing is missing.
+    /// Whether the newest finalized anchor is archived, and no record or retained payload is missing.
     pub is_complete: bool,
-    /// The same for chunks and period records alone.
+    /// The same for records and required blocks.
     pub are_blocks_complete: bool,
     /// Whether a connected peer announces any of the missing items.
     pub has_source: bool,
+    /// The chunks whose records are missing.
     pub missing_chunk_count: u64,
     pub missing_period_count: u64,
     /// Counts only the payloads of verified slots.
@@ -75,7 +76,10 @@ impl DownloadMeter {
             let (byte_count, element_count) = self.totals[kind as usize];
             missing_count as f64 * byte_count as f64 / element_count.max(1) as f64
         };
-        let missing_bytes = estimate_bytes(ItemKind::Chunk, progress.missing_chunk_count)
+        // A peer of release 0.5.3 sends records with their blocks.
+        let has_records = self.totals[ItemKind::Records as usize].1 > 0;
+        let chunk_kind = if has_records { ItemKind::Records } else { ItemKind::Chunk };
+        let missing_bytes = estimate_bytes(chunk_kind, progress.missing_chunk_count)
             + estimate_bytes(ItemKind::Period, progress.missing_period_count)
             + estimate_bytes(
                 ItemKind::Payloads,
@@ -107,8 +111,8 @@ mod tests {
             missing_payload_count: 100,
             ..Default::default()
         };
-        meter.record_response(ItemKind::Chunk, 2000, Timestamp::ZERO);
-        meter.record_elements(ItemKind::Chunk, 1);
+        meter.record_response(ItemKind::Records, 2000, Timestamp::ZERO);
+        meter.record_elements(ItemKind::Records, 1);
         meter.record_elements(ItemKind::Payloads, 4);
         meter.record_response(ItemKind::Payloads, 4000, SAMPLE_DURATION);
         meter.update_progress(&mut progress, SAMPLE_DURATION * 2);
@@ -123,7 +127,8 @@ mod tests {
     fn missing_payloads_have_no_estimate_until_one_has_arrived() {
         let mut meter = DownloadMeter::default();
         let mut progress = HistoryProgress { missing_payload_count: 1000, ..Default::default() };
-        for (kind, expected_seconds) in [(ItemKind::Chunk, None), (ItemKind::Payloads, Some(500))] {
+        for (kind, expected_seconds) in [(ItemKind::Records, None), (ItemKind::Payloads, Some(500))]
+        {
             meter.record_response(kind, 2000, Timestamp::ZERO);
             meter.record_elements(kind, 1);
             meter.update_progress(&mut progress, SAMPLE_DURATION);

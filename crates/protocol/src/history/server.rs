@@ -1,11 +1,13 @@
 //! Answers the requests of `Service::History`, `Service::Checkpoint` and `Service::FinalizedBlocks`.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cassowary_history::backfill::limits::MAX_RESPONSE_BYTES;
 use cassowary_history::backfill::{
     Announcer, ItemKind, JoinerProtection, UploadClass, UploadQueue, UploadRequest,
 };
-use cassowary_history::messages::{Availability, Bitmap, HistoryQuery, HistoryRequest};
+use cassowary_history::messages::{Bitmap, HistoryQuery, HistoryRequest, RecordAvailability};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
 use cassowary_types::p2p::{
@@ -32,7 +34,9 @@ pub(super) struct Server {
     announcer: Announcer,
     joiners: JoinerProtection,
     /// As of the last `poll`.
-    availability: Availability,
+    availability: RecordAvailability,
+    /// The requests in `announcer` that come from release 0.5.3.
+    legacy_requests: BTreeSet<InboundId>,
 }
 
 /// How a request is answered: from memory, by the `Announcer`, or by a job that reads at most the
@@ -45,8 +49,15 @@ enum Answer {
 
 impl Server {
     pub fn new(snapshots: SnapshotStore) -> Self {
-        let (uploads, announcer, joiners, availability) = Default::default();
-        Self { uploads, states: ServedStates::new(snapshots), announcer, joiners, availability }
+        let (uploads, announcer, joiners, availability, legacy_requests) = Default::default();
+        Self {
+            uploads,
+            states: ServedStates::new(snapshots),
+            announcer,
+            joiners,
+            availability,
+            legacy_requests,
+        }
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
@@ -107,8 +118,10 @@ impl Server {
             }
             _ if request.service == Service::Checkpoint => return Err(Refusal::InvalidRequest),
             HistoryQuery::Availability(waits_for_change) => {
+                self.legacy_requests.insert(request.id);
                 Answer::Announcement { waits_for_change }
             }
+            HistoryQuery::Inventory(waits_for_change) => Answer::Announcement { waits_for_change },
             query => {
                 Answer::Queued(UploadClass::Backfill, max_bytes, Read::Item { query, max_bytes })
             }
@@ -117,7 +130,7 @@ impl Server {
 
     /// A node that is downloading needs the protection for its own sources.
     fn protect_joiner(&mut self, peer: PeerId, now: Timestamp) {
-        if !self.availability.is_downloading {
+        if !self.availability.availability.is_downloading {
             self.joiners.record_request(peer, now);
         }
     }
@@ -138,15 +151,20 @@ impl Server {
     fn send_announcements(&mut self, outbox: &mut Outbox, now: Timestamp) {
         let (requests, recent_uploads) = self.announcer.take_due_requests(now);
         if !requests.is_empty() {
-            let recent_uploads =
-                ItemKind::HISTORY.map(|kind| Bitmap::new(&recent_uploads[kind])).into();
-            let availability = Availability { recent_uploads, ..self.availability.clone() };
-            let response = Bytes::from(availability.as_ssz_bytes());
-            requests.into_iter().for_each(|(_, id)| outbox.respond(id, Ok(response.clone())));
+            let get_bitmap = |kind| Bitmap::new(&recent_uploads[kind]);
+            let mut claims = self.availability.clone();
+            claims.availability.recent_uploads = ItemKind::HISTORY.map(get_bitmap).into();
+            claims.uploaded_records = get_bitmap(ItemKind::Records);
+            let responses =
+                [claims.as_ssz_bytes(), claims.availability.as_ssz_bytes()].map(Bytes::from);
+            for (_, id) in requests {
+                let is_legacy = self.legacy_requests.remove(&id);
+                outbox.respond(id, Ok(responses[usize::from(is_legacy)].clone()));
+            }
         }
     }
 
-    pub fn poll(&mut self, availability: &Availability, outbox: &mut Outbox, now: Timestamp) {
+    pub fn poll(&mut self, availability: &RecordAvailability, outbox: &mut Outbox, now: Timestamp) {
         if self.availability != *availability {
             self.availability = availability.clone();
             self.announcer.record_change();
@@ -154,8 +172,8 @@ impl Server {
         while let Some((id, read)) = self.uploads.pop(now) {
             if let Read::Item { query, .. } = &read
                 && let Some(item) = query.get_item()
-                && item.get_slots().start <= availability.anchor_slot
-                && !availability.is_downloading
+                && item.get_slots().start <= availability.availability.anchor_slot
+                && !availability.availability.is_downloading
             {
                 self.announcer.record_upload(item, now);
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use cassowary_history::{
     HistoryAnchor, PayloadCommitments, PeriodRequest, VerifyError, encode_payload_response,
 };
-use cassowary_types::{Encode, Period, Slot, TreeHash};
+use cassowary_types::{Encode, Slot, TreeHash};
 use rayon::prelude::*;
 
 use super::keys::{KEYS_FILE, restore_anchor};
@@ -61,7 +61,7 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     let entries = || {
         coverage.get_chunk_indices().filter_map(|index| Some((index, coverage.get_entry(index)?)))
     };
-    let parts = entries().flat_map(|(_, entry)| &entry.parts).filter(|part| part.is_intact());
+    let parts = entries().flat_map(|(_, entry)| &entry.parts).filter(|part| part.has_records());
     let payload_slots = entries().flat_map(|(index, entry)| entry.payload_slots.iter_slots(index));
     let counts = [
         check_items(periods, |(request, location)| auditor.check_period(request, location))?,
@@ -112,41 +112,31 @@ impl Auditor<'_> {
         }
     }
 
-    fn require_valid(
-        &self,
-        period: Period,
-        location: Location,
-        is_valid: bool,
-    ) -> Result<(), HistoryError> {
-        is_valid
-            .then_some(())
-            .ok_or_else(|| self.snapshot.shared.withdraw(Item::Data { period, location }))
-    }
-
+    /// Records that hash to the summary's roots are those of every valid set of blocks with that summary.
     fn check_part(&self, part: &Part) -> Result<bool, HistoryError> {
         let (snapshot, request) = (self.snapshot, part.summary.get_request());
-        let (period, records) = (request.get_period(), snapshot.open_records(part)?);
-        let records_location = part.records.get_location().ok_or(HistoryError::NotYetVerified)?;
-        let record_bytes = snapshot.read_item(period, records_location)?;
-        let Some(location) = part.blocks.get_location() else {
-            let outlines = records.read_outlines(0..records.index.get_row_count())?;
-            let roots = outlines.iter().map(|outline| outline.header.tree_hash_root());
-            let is_valid = roots.eq(records.read_layout()?.roots.into_iter().skip(1));
-            return self.require_valid(period, records_location, is_valid).map(|()| part.is_linked);
-        };
-        let mut body = snapshot.read_item(period, location)?;
+        if !part.is_linked
+            && part.summary.is_whole()
+            && snapshot.coverage.get_branch(request.index).is_some()
+        {
+            // It is of another chain.
+            snapshot.withdraw_item(part, part.blocks);
+            return Err(snapshot.withdraw_item(part, part.records));
+        }
+        let blocks_result = self.check_blocks(part);
+        snapshot.restore_records(part).and(blocks_result).map(|()| part.is_linked)
+    }
+
+    fn check_blocks(&self, part: &Part) -> Result<(), HistoryError> {
+        let Some(location) = part.blocks.get_location() else { return Ok(()) };
+        let request = part.summary.get_request();
+        let mut body = self.snapshot.read_item(request.get_period(), location)?;
         let row_table = body.split_off(part.get_body_length(location));
-        let chunk = self.anchor.verify_local_chunk(request, body.into()).ok();
-        let chunk = chunk.filter(|chunk| {
+        let is_valid = self.anchor.verify_local_chunk(request, body.into()).is_ok_and(|chunk| {
             *chunk.get_summary() == part.summary
                 && chunk.get_row_table().as_ssz_bytes() == row_table
         });
-        let is_of_another_chain = !part.is_linked
-            && part.summary.is_whole()
-            && snapshot.coverage.get_branch(request.index).is_some();
-        self.require_valid(period, location, chunk.is_some() && !is_of_another_chain)?;
-        let is_valid = chunk.is_some_and(|chunk| chunk.get_records() == record_bytes);
-        self.require_valid(period, records_location, is_valid).map(|()| part.is_linked)
+        is_valid.then_some(()).ok_or_else(|| self.snapshot.withdraw_item(part, part.blocks))
     }
 
     fn check_period(

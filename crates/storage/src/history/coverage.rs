@@ -10,7 +10,7 @@ use cassowary_types::merkle::fold_branch;
 use cassowary_types::{BeaconBlockHeader, Period, Root, Slot};
 
 use super::HistoryOptions;
-use super::manifest::{CHUNK_COUNT, ChunkEntry, Item, Location, Part, PeriodManifest};
+use super::manifest::{CHUNK_COUNT, ChunkEntry, Item, ItemState, Location, Part, PeriodManifest};
 use crate::DiskFile;
 
 /// An immutable snapshot of what is verified and durable. Its methods read no disk.
@@ -26,6 +26,7 @@ pub struct HistoryCoverage {
     pub(super) files: BTreeMap<u64, Arc<dyn DiskFile>>,
     version: u64,
     verified_ranges: Vec<RangeInclusive<Slot>>,
+    are_records_complete: bool,
     are_blocks_complete: bool,
     is_complete: bool,
 }
@@ -64,16 +65,25 @@ impl HistoryCoverage {
     }
 
     pub fn is_verified(&self, slot: Slot) -> bool {
-        let index = self.verified_ranges.partition_point(|range| *range.end() < slot);
-        self.verified_ranges.get(index).is_some_and(|range| range.contains(&slot))
+        self.find_verified_range(slot).is_some()
     }
 
-    /// Returns whether there is an anchor, and no chunk, period record or payload is missing.
+    fn find_verified_range(&self, slot: Slot) -> Option<&RangeInclusive<Slot>> {
+        let index = self.verified_ranges.partition_point(|range| *range.end() < slot);
+        self.verified_ranges.get(index).filter(|range| range.contains(&slot))
+    }
+
+    /// Returns whether there is an anchor, and no record, period record or retained payload is missing.
     pub fn is_complete(&self) -> bool {
         self.is_complete
     }
 
     /// Returns the same as `is_complete`, but ignores payloads.
+    pub fn are_records_complete(&self) -> bool {
+        self.are_records_complete
+    }
+
+    /// Returns whether `are_records_complete`, and every required block is stored too.
     pub fn are_blocks_complete(&self) -> bool {
         self.are_blocks_complete
     }
@@ -85,14 +95,14 @@ impl HistoryCoverage {
             && requests.all(|it| self.get_chunk_slot_count(it.index) >= it.slot_count)
     }
 
-    /// Returns how many of the first slots of chunk `index` this node can send to a peer, from 0 to 256.
+    /// Returns how many of the first slots of chunk `index` have blocks that this node can send, from 0 to 256.
     pub fn get_chunk_slot_count(&self, index: u64) -> u16 {
-        let part = self.find_start_part(index).filter(|part| part.has_blocks());
+        let part = self.iter_block_parts_of(index).find(|part| part.summary.has_start);
         part.map_or(0, |part| part.summary.get_request().slot_count)
     }
 
-    /// Like `get_chunk_slot_count`, but records without their blocks count too.
-    pub(super) fn get_verified_slot_count(&self, index: u64) -> u16 {
+    /// Like `get_chunk_slot_count`, for records.
+    pub fn get_record_slot_count(&self, index: u64) -> u16 {
         self.find_start_part(index).map_or(0, |part| part.summary.get_request().slot_count)
     }
 
@@ -163,9 +173,55 @@ impl HistoryCoverage {
         self.get_entry(index).map_or(&[], |entry| &entry.parts)
     }
 
-    /// Yields the served parts of chunk `index`.
+    /// Yields the served parts of chunk `index`, without those that lie within the records of another.
     pub(super) fn iter_parts_of(&self, index: u64) -> impl Iterator<Item = &Part> {
-        self.get_stored_parts(index).iter().filter(|part| part.is_served())
+        let parts = self.get_stored_parts(index).iter().filter(|part| part.is_served());
+        parts.clone().filter(move |Part { summary, .. }| {
+            let mut others = parts.clone().filter(|other| !other.has_blocks());
+            !others.any(|other| other.summary.covers(summary) && !summary.covers(&other.summary))
+        })
+    }
+
+    /// Yields the served parts of chunk `index` that have their blocks.
+    pub(super) fn iter_block_parts_of(&self, index: u64) -> impl Iterator<Item = &Part> {
+        self.get_stored_parts(index).iter().filter(|part| part.is_served() && part.has_blocks())
+    }
+
+    /// Returns the served part that has `slot` with its block.
+    pub(super) fn find_block_part(&self, slot: Slot) -> Option<&Part> {
+        let mut parts = self.iter_block_parts_of(slot / SLOTS_PER_CHUNK);
+        parts.find(|part| part.summary.get_slots().contains(&slot))
+    }
+
+    /// Returns whether this node had blocks of chunk `index`, and has lost them.
+    pub(super) fn has_damaged_blocks(&self, index: u64) -> bool {
+        self.get_entry(index).is_some_and(|entry| {
+            entry.has_lost_blocks || entry.parts.iter().any(|it| it.blocks == ItemState::Damaged)
+        })
+    }
+
+    /// Yields the slots with a block from `first_slot` on, up to the first slot that is not verified.
+    pub fn iter_block_slots(&self, first_slot: Slot) -> impl Iterator<Item = Slot> + '_ {
+        self.iter_verified_slots(first_slot, |part| part.summary.block_slots)
+    }
+
+    /// Like `iter_block_slots`, for the blocks whose payload is included.
+    pub fn iter_included_slots(&self, first_slot: Slot) -> impl Iterator<Item = Slot> + '_ {
+        self.iter_verified_slots(first_slot, |part| self.get_included_slots(part))
+    }
+
+    fn iter_verified_slots(
+        &self,
+        first_slot: Slot,
+        get_slots: impl Fn(&Part) -> SlotSet,
+    ) -> impl Iterator<Item = Slot> {
+        let slots = first_slot..self.find_verified_range(first_slot).map_or(0, |it| it.end() + 1);
+        self.iter_parts(first_slot / SLOTS_PER_CHUNK)
+            .take_while(move |part| part.summary.first_slot < slots.end)
+            .flat_map(move |part| {
+                Vec::from_iter(get_slots(part).iter_slots(part.summary.get_index()))
+            })
+            .filter(move |slot| slots.contains(slot))
     }
 
     /// Yields the served parts from chunk `first_index` on.
@@ -292,14 +348,17 @@ impl HistoryCoverage {
 
     /// Returns a copy in which the derived fields are up to date.
     pub(super) fn build_snapshot(&self, version: u64) -> Arc<Self> {
-        let are_blocks_complete = self.anchor.is_some()
-            && self.iter_missing_chunks().next().is_none()
+        let are_records_complete = self.anchor.is_some()
+            && self.iter_missing_records().next().is_none()
             && self.iter_missing_periods().next().is_none();
-        let is_complete = are_blocks_complete && self.iter_missing_payloads().next().is_none();
+        let are_blocks_complete =
+            are_records_complete && self.iter_missing_blocks().next().is_none();
+        let is_complete = are_records_complete && self.iter_missing_payloads().next().is_none();
         let verified_ranges = self.collect_ranges(0, |_| Some(SlotSet::default()));
         Arc::new(Self {
             version,
             verified_ranges,
+            are_records_complete,
             are_blocks_complete,
             is_complete,
             ..self.clone()

@@ -88,7 +88,7 @@ pub enum Item {
 pub struct Part {
     pub summary: ChunkSummary,
     pub records: ItemState,
-    /// `Absent` once they are removed.
+    /// `Absent` if only the records were fetched, or the blocks were removed.
     pub blocks: ItemState,
     /// Whether the current anchor proves the part. It is computed at each start.
     #[ssz(skip_serializing, skip_deserializing)]
@@ -96,13 +96,13 @@ pub struct Part {
 }
 
 impl Part {
-    pub fn is_intact(&self) -> bool {
-        self.records != ItemState::Damaged && self.blocks != ItemState::Damaged
+    pub fn has_records(&self) -> bool {
+        self.records.get_location().is_some()
     }
 
     /// Returns whether answers may come from this part.
     pub fn is_served(&self) -> bool {
-        self.is_linked && self.is_intact()
+        self.is_linked && self.has_records()
     }
 
     pub fn has_blocks(&self) -> bool {
@@ -118,7 +118,8 @@ impl Part {
 
 #[derive(Clone, Debug, Default, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct ChunkEntry {
-    /// Ordered by first slot. Parts of one chain that touch are joined.
+    /// Ordered by first slot. Parts of one chain that touch are joined. If only some of the joined slots have
+    /// blocks, the part with those stays beside the one that has the records of all.
     pub parts: Vec<Part>,
     /// The block roots that anchors have shown, with zero for the others, until a part has all 256.
     pub roots: ItemState,

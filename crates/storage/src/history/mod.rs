@@ -54,6 +54,9 @@ pub enum HistoryError {
     /// Verified history proves that the data does not exist.
     #[error("{0}")]
     NotFound(&'static str),
+    /// Verified records show that the data exists.
+    #[error("this node does not store the requested data")]
+    NotHeld,
     #[error("the requested data is older than this node retains")]
     Pruned,
     #[error("{0}")]

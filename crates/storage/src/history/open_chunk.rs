@@ -35,7 +35,7 @@ impl Snapshot<'_> {
     }
 
     pub fn open_blocks<'a>(&'a self, part: &'a Part) -> Result<OpenChunk<'a>, HistoryError> {
-        self.open_part(part, part.blocks.get_location().ok_or(HistoryError::Pruned)?)
+        self.open_part(part, part.blocks.get_location().ok_or(HistoryError::NotHeld)?)
     }
 
     fn open_part<'a>(
@@ -161,6 +161,20 @@ impl OpenChunk<'_> {
         let byte_range = self.index.get_byte_range(&ChunkIndex::extend_to_group_start(&rows));
         let bytes = self.read_bytes(byte_range)?;
         self.index.decode_blocks(layout, rows, &bytes).map_err(|_| self.withdraw())
+    }
+
+    /// Reads from blocks. Returns the response with as many of the blocks in `slots` as fit `max_bytes`.
+    pub fn read_blocks_response(
+        &self,
+        slots: Range<Slot>,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, HistoryError> {
+        let layout = self.read_layout()?;
+        let rows = self.index.limit_rows(layout.get_rows(slots), max_bytes);
+        let bytes =
+            self.read_bytes(self.index.get_byte_range(&ChunkIndex::extend_to_group_start(&rows)))?;
+        let response = self.index.encode_blocks_response(&layout, rows, &bytes, max_bytes);
+        response.map_err(|_| self.withdraw())
     }
 
     pub fn get_block_row(&self, slot: Slot) -> Result<usize, HistoryError> {

@@ -11,7 +11,9 @@ use super::{HistoryCoverage, HistoryError};
 
 #[derive(Clone, Copy)]
 pub(super) enum ItemKey {
-    Chunk(u64),
+    Records(u64),
+    /// It applies only to a chunk whose records are served.
+    Blocks(u64),
     Period(Period),
     /// It applies only to an included payload of a verified slot.
     Payload(Slot),
@@ -25,7 +27,11 @@ impl HistoryCoverage {
         let first_slot = (options.history_slots != Some(0))
             .then(|| anchor_slot.saturating_sub(options.history_slots.unwrap_or(u64::MAX)));
         match key {
-            ItemKey::Chunk(index) => {
+            ItemKey::Blocks(index) => {
+                first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
+                    || self.has_damaged_blocks(index)
+            }
+            ItemKey::Records(index) => {
                 first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
                     || self.get_entry(index).is_some_and(|entry| self.has_gap(index, entry))
                     || self.follows_stored_payload(index)
@@ -89,10 +95,18 @@ impl HistoryCoverage {
         }
     }
 
-    pub(super) fn iter_missing_chunks(&self) -> impl Iterator<Item = ChunkRequest> + '_ {
+    pub(super) fn iter_missing_records(&self) -> impl Iterator<Item = ChunkRequest> + '_ {
         (0..).map_while(|index| self.anchor.as_ref()?.get_chunk_request(index)).filter(|request| {
-            self.get_verified_slot_count(request.index) < request.slot_count
-                && self.is_required(ItemKey::Chunk(request.index))
+            self.get_record_slot_count(request.index) < request.slot_count
+                && self.is_required(ItemKey::Records(request.index))
+        })
+    }
+
+    pub(super) fn iter_missing_blocks(&self) -> impl Iterator<Item = ChunkRequest> + '_ {
+        (0..).map_while(|index| self.anchor.as_ref()?.get_chunk_request(index)).filter(|request| {
+            self.get_chunk_slot_count(request.index) < request.slot_count
+                && self.get_record_slot_count(request.index) >= request.slot_count
+                && self.is_required(ItemKey::Blocks(request.index))
         })
     }
 
@@ -124,8 +138,13 @@ impl HistoryCoverage {
         0..self.manifests.len() as u64 * CHUNKS_PER_PERIOD
     }
 
-    pub fn get_missing_chunks(&self) -> Vec<ChunkRequest> {
-        self.iter_missing_chunks().collect()
+    pub fn get_missing_records(&self) -> Vec<ChunkRequest> {
+        self.iter_missing_records().collect()
+    }
+
+    /// Lists only chunks whose records are served.
+    pub fn get_missing_blocks(&self) -> Vec<ChunkRequest> {
+        self.iter_missing_blocks().collect()
     }
 
     pub fn get_missing_periods(&self) -> Vec<PeriodRequest> {
@@ -147,6 +166,6 @@ impl HistoryCoverage {
                 .filter(|it| self.find_part(*it).is_none())
                 .count()
         };
-        self.iter_missing_chunks().map(count_slots).sum::<usize>() as u64
+        self.iter_missing_records().map(count_slots).sum::<usize>() as u64
     }
 }

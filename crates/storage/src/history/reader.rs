@@ -5,19 +5,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_history::{
-    AnchorData, ChunkRequest, PayloadCommitments, PayloadRequest, PeriodRequest,
-    TARGET_PAYLOAD_RESPONSE_BYTES, encode_payload_response, write_roots,
+    AnchorData, BlockCommitments, BlockOutline, BlocksRequest, ChunkRequest, PayloadCommitments,
+    PayloadRequest, PeriodRequest, TARGET_PAYLOAD_RESPONSE_BYTES, encode_payload_response,
+    encode_records_response, write_roots,
 };
 use cassowary_light_client::HistoryRecord;
 use cassowary_types::constants::{CURRENT_SYNC_COMMITTEE_FIELD, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::p2p::MAX_FINALIZED_BLOCKS_RESPONSE_BYTES;
 use cassowary_types::{
-    Encode, FixedVector, LightClientBootstrap, LightClientHeader, LightClientUpdate, Period, Root,
-    RulesProof, SignedBeaconBlock, SignedBeaconBlockHeader, SignedExecutionPayloadEnvelope, Slot,
-    get_period,
+    BeaconBlockHeader, Encode, FixedVector, LightClientBootstrap, LightClientHeader,
+    LightClientUpdate, Period, Root, RulesProof, SignedBeaconBlock, SignedBeaconBlockHeader,
+    SignedExecutionPayloadEnvelope, Slot, get_period,
 };
 use ssz::BYTES_PER_LENGTH_OFFSET;
 
+use super::manifest::Part;
 use super::root_index::RootKind;
 use super::snapshot::{Shared, Snapshot, check_payload_request, decode_checked};
 use super::{HistoryCoverage, HistoryError, MAX_RECORD_RANGE_SLOTS};
@@ -104,17 +106,37 @@ impl HistoryReader {
         }
     }
 
-    /// `NotFound` for a skipped slot.
-    pub fn get_header(&self, slot: Slot) -> Result<SignedBeaconBlockHeader, HistoryError> {
+    /// Returns the record of the block in `slot`. `NotFound` for a skipped slot.
+    pub fn get_outline(&self, slot: Slot) -> Result<BlockOutline, HistoryError> {
         let snapshot = self.0.get_snapshot();
-        let chunk = snapshot.open_blocks(snapshot.get_part_at(slot)?)?;
+        let chunk = snapshot.open_records_at(slot)?;
+        chunk.read_outline(chunk.get_block_row(slot)?)
+    }
+
+    /// Reads from records. `NotFound` for a skipped slot.
+    pub fn get_header(&self, slot: Slot) -> Result<BeaconBlockHeader, HistoryError> {
+        Ok(self.get_outline(slot)?.header)
+    }
+
+    /// Reads from records. `NotFound` for a skipped slot.
+    pub fn get_block_root(&self, slot: Slot) -> Result<Root, HistoryError> {
+        let snapshot = self.0.get_snapshot();
+        let chunk = snapshot.open_records_at(slot)?;
+        chunk.get_block_row(slot)?;
+        Ok(chunk.read_slot_roots(slot..slot + 1)?[0])
+    }
+
+    /// Like `get_block`, since no record has the signature.
+    pub fn get_signed_header(&self, slot: Slot) -> Result<SignedBeaconBlockHeader, HistoryError> {
+        let snapshot = self.0.get_snapshot();
+        let chunk = snapshot.open_blocks(snapshot.get_block_part(slot)?)?;
         chunk.read_signed_header(chunk.get_block_row(slot)?)
     }
 
-    /// `NotFound` for a skipped slot.
+    /// `NotFound` for a skipped slot, and `NotHeld` if only the block's record is stored.
     pub fn get_block(&self, slot: Slot) -> Result<SignedBeaconBlock, HistoryError> {
         let snapshot = self.0.get_snapshot();
-        let chunk = snapshot.open_blocks(snapshot.get_part_at(slot)?)?;
+        let chunk = snapshot.open_blocks(snapshot.get_block_part(slot)?)?;
         let row = chunk.get_block_row(slot)?;
         Ok(chunk.read_blocks(&chunk.read_layout()?, row..row + 1)?.swap_remove(0))
     }
@@ -127,6 +149,9 @@ impl HistoryReader {
         while part.summary.get_last_block_slot() < Some(start_slot) {
             part = snapshot.get_part_from(part.summary.end_slot)?;
         }
+        let mut block_slots = part.summary.block_slots.iter_slots(part.summary.get_index());
+        let first_slot = block_slots.find(|slot| *slot >= start_slot).unwrap_or(start_slot);
+        let part = snapshot.coverage.find_block_part(first_slot).ok_or(HistoryError::NotHeld)?;
         let chunk = snapshot.open_blocks(part)?;
         let layout = chunk.read_layout()?;
         let first_row = layout.slots.partition_point(|slot| *slot < start_slot);
@@ -150,7 +175,8 @@ impl HistoryReader {
     pub fn has_blocks(&self, slots: Range<Slot>) -> bool {
         let (snapshot, mut slot) = (self.0.get_snapshot(), slots.start);
         while slot < slots.end
-            && let Some(part) = snapshot.get_part_at(slot).ok().filter(|part| part.has_blocks())
+            && slot <= snapshot.coverage.get_anchor_slot()
+            && let Some(part) = snapshot.coverage.find_block_part(slot)
         {
             slot = part.summary.end_slot;
         }
@@ -237,26 +263,65 @@ impl HistoryReader {
         self.0.get_snapshot().get_payload_commitments(request)
     }
 
-    pub fn read_chunk_response(&self, request: ChunkRequest) -> Result<Bytes, HistoryError> {
+    /// Returns what `HistoryAnchor::verify_blocks` checks blocks of the chunk of `slot` against.
+    pub fn get_block_commitments(&self, slot: Slot) -> Result<BlockCommitments, HistoryError> {
+        let snapshot = self.0.get_snapshot();
+        let part = snapshot.get_start_part(slot..slot.saturating_add(1))?;
+        BlockCommitments::new(snapshot.restore_records(part)?)
+            .map_err(|_| snapshot.withdraw_item(part, part.records))
+    }
+
+    /// Returns the result of `read_body` for the part that answers `request`, and the requested branch.
+    fn read_branched_response(
+        &self,
+        request: ChunkRequest,
+        read_body: impl FnOnce(&Snapshot, &Part) -> Result<Vec<u8>, HistoryError>,
+    ) -> Result<Bytes, HistoryError> {
         if !request.is_well_formed() {
             return Err(HistoryError::BadRequest(format!("{request:?} is malformed")));
         }
         let snapshot = self.0.get_snapshot();
-        let part = snapshot.get_part_at(request.get_slots().end - 1)?;
-        if !part.summary.has_start {
-            return Err(snapshot.explain_absence(request.get_slots().start));
-        }
-        let branch = snapshot.coverage.get_branch(request.index);
-        let branch =
-            request.has_branch.then(|| branch.ok_or(HistoryError::NotYetVerified)).transpose()?;
-        let mut response = snapshot.read_body(part)?;
-        if request.get_slots().end < part.summary.end_slot {
-            let chunk = snapshot.open_blocks(part)?;
-            let body = chunk.index.truncate_body(&response, request.slot_count);
-            response = body.map_err(|_| chunk.withdraw())?;
-        }
+        let part = snapshot.get_start_part(request.get_slots())?;
+        let read_branch =
+            || snapshot.coverage.get_branch(request.index).ok_or(HistoryError::NotYetVerified);
+        let branch = request.has_branch.then(read_branch).transpose()?;
+        let mut response = read_body(&snapshot, part)?;
         branch.iter().for_each(|branch| write_roots(&mut response, branch));
         Ok(response.into())
+    }
+
+    pub fn read_records_response(&self, request: ChunkRequest) -> Result<Bytes, HistoryError> {
+        self.read_branched_response(request, |snapshot, part| {
+            let bytes = snapshot.read_record_bytes(part)?;
+            encode_records_response(part.summary.get_request(), &bytes, request.slot_count)
+                .map_err(|_| snapshot.withdraw_item(part, part.records))
+        })
+    }
+
+    pub fn read_chunk_response(&self, request: ChunkRequest) -> Result<Bytes, HistoryError> {
+        self.read_branched_response(request, |snapshot, _| {
+            let part = snapshot.get_start_block_part(request.get_slots())?;
+            let body = snapshot.read_body(part)?;
+            if request.get_slots().end == part.summary.end_slot {
+                return Ok(body);
+            }
+            let chunk = snapshot.open_blocks(part)?;
+            chunk.index.truncate_body(&body, request.slot_count).map_err(|_| chunk.withdraw())
+        })
+    }
+
+    /// The response exceeds `max_bytes` only if its first block does.
+    pub fn read_blocks_response(
+        &self,
+        request: BlocksRequest,
+        max_bytes: usize,
+    ) -> Result<Bytes, HistoryError> {
+        if request.get_chunk_index().is_none() {
+            return Err(HistoryError::BadRequest(format!("{request:?} is malformed")));
+        }
+        let snapshot = self.0.get_snapshot();
+        let chunk = snapshot.open_blocks(snapshot.get_start_block_part(request.get_slots())?)?;
+        Ok(chunk.read_blocks_response(request.get_slots(), max_bytes)?.into())
     }
 
     pub fn read_period_response(&self, request: PeriodRequest) -> Result<Bytes, HistoryError> {

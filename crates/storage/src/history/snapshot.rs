@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cassowary_history::{
-    AnchorData, ChunkIndex, PayloadCommitments, PayloadRequest, PeriodRecord, get_root_prefix,
+    AnchorData, ChunkIndex, PayloadCommitments, PayloadRequest, PeriodRecord, VerifiedRecords,
+    get_root_prefix,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{BeaconBlockHeader, Decode, FieldRoots, Period, Root, Slot};
@@ -13,7 +14,7 @@ use parking_lot::RwLock;
 
 use super::cache::Cache;
 use super::limits::{CHUNK_INDEX_CACHE_SIZE, TRUSTED_STATE_CACHE_SIZE};
-use super::manifest::{Item, Location, Part};
+use super::manifest::{Item, ItemState, Location, Part};
 use super::open_chunk::OpenChunk;
 use super::policy::ItemKey;
 use super::proof::TrustedState;
@@ -104,7 +105,7 @@ impl Snapshot<'_> {
     pub fn explain_absence(&self, slot: Slot) -> HistoryError {
         match self.coverage.find_part(slot) {
             Some(_) => HistoryError::NotYetVerified,
-            None => self.coverage.explain_absence(ItemKey::Chunk(slot / SLOTS_PER_CHUNK), slot),
+            None => self.coverage.explain_absence(ItemKey::Records(slot / SLOTS_PER_CHUNK), slot),
         }
     }
 
@@ -128,7 +129,7 @@ impl Snapshot<'_> {
 
     /// Returns the blocks of `part` in the form of a chunk response without its branch.
     pub fn read_body(&self, part: &Part) -> Result<Vec<u8>, HistoryError> {
-        let location = part.blocks.get_location().ok_or(HistoryError::Pruned)?;
+        let location = part.blocks.get_location().ok_or(HistoryError::NotHeld)?;
         let period = part.summary.get_request().get_period();
         self.read_range(period, location, 0..part.get_body_length(location))
     }
@@ -138,6 +139,50 @@ impl Snapshot<'_> {
         let part = self.coverage.find_part(slot);
         part.filter(|_| slot <= self.coverage.get_anchor_slot())
             .ok_or_else(|| self.explain_absence(slot))
+    }
+
+    /// Returns the served part that has the block of `slot`. The records decide whether there is one.
+    pub fn get_block_part(&self, slot: Slot) -> Result<&Part, HistoryError> {
+        if !self.get_part_at(slot)?.summary.block_slots.contains(slot) {
+            return Err(HistoryError::NotFound("the slot was skipped"));
+        }
+        self.coverage.find_block_part(slot).ok_or(HistoryError::NotHeld)
+    }
+
+    /// Returns the served part that has the start of the chunk of `slots`, and all of them.
+    pub fn get_start_part(&self, slots: Range<Slot>) -> Result<&Part, HistoryError> {
+        let part = self.get_part_at(slots.end - 1)?;
+        let chunk_slot = slots.start - slots.start % SLOTS_PER_CHUNK;
+        part.summary.has_start.then_some(part).ok_or_else(|| self.explain_absence(chunk_slot))
+    }
+
+    /// Like `get_start_part`, for a part with blocks. Their rows refer to the earlier ones of the chunk.
+    pub fn get_start_block_part(&self, slots: Range<Slot>) -> Result<&Part, HistoryError> {
+        self.get_start_part(slots.clone())?;
+        let part = self.coverage.find_block_part(slots.end - 1);
+        part.filter(|part| part.summary.has_start).ok_or(HistoryError::NotHeld)
+    }
+
+    /// Returns the stored form of the records of `part`.
+    pub fn read_record_bytes(&self, part: &Part) -> Result<Vec<u8>, HistoryError> {
+        let location = part.records.get_location().ok_or(HistoryError::NotYetVerified)?;
+        self.read_item(part.summary.get_request().get_period(), location)
+    }
+
+    /// Returns the records of `part`, and hashes them again.
+    pub fn restore_records(&self, part: &Part) -> Result<VerifiedRecords, HistoryError> {
+        let bytes = self.read_record_bytes(part)?;
+        let records = VerifiedRecords::restore(part.summary.get_request(), &bytes).ok();
+        (records.filter(|records| *records.get_summary() == part.summary))
+            .ok_or_else(|| self.withdraw_item(part, part.records))
+    }
+
+    /// Withdraws `item`, which is the records or the blocks of `part`.
+    pub fn withdraw_item(&self, part: &Part, item: ItemState) -> HistoryError {
+        let period = part.summary.get_request().get_period();
+        item.get_location().map_or(HistoryError::NotYetVerified, |location| {
+            self.shared.withdraw(Item::Data { period, location })
+        })
     }
 
     /// Like `get_part_at`, but returns a later part that proves all slots from `slot` to it to be skipped.
@@ -197,7 +242,7 @@ impl Snapshot<'_> {
                 return Ok(checkpoint);
             }
         }
-        Err(match self.coverage.iter_missing_chunks().next() {
+        Err(match self.coverage.iter_missing_records().next() {
             Some(_) => HistoryError::NotYetVerified,
             None => HistoryError::NotFound("the root is not a stored finalized checkpoint"),
         })

@@ -50,7 +50,7 @@ fn stores_match_the_ground_truth() {
             missed_count += 1;
             continue;
         }
-        assert_eq!(reader.get_header(slot).unwrap().message, header);
+        assert_eq!(reader.get_header(slot).unwrap(), header);
         empty_count += u32::from(payload_included == Some(false));
         if slot + 1000 >= anchor.state.get_slot() {
             assert_eq!(Some(reader.get_payload(slot).is_ok()), payload_included, "slot {slot}");

@@ -182,7 +182,8 @@ impl NodeProcess {
     }
 
     pub fn is_history_complete(&self) -> bool {
-        self.history.get_progress().is_complete
+        let progress = self.history.get_progress();
+        progress.is_complete && progress.are_blocks_complete
     }
 
     /// Tells the history service that a client's read has failed.

@@ -201,7 +201,11 @@ impl Node {
                 assert!(matches!(self.reader.get_block(slot), Err(HistoryError::NotFound(_))));
                 continue;
             };
-            assert_eq!(self.reader.get_block(slot).unwrap(), *built.block, "slot {slot}");
+            assert_eq!(self.reader.get_header(slot).unwrap(), built.header, "slot {slot}");
+            match self.reader.get_block(slot) {
+                Err(HistoryError::NotHeld) if !coverage.are_blocks_complete() => {}
+                result => assert_eq!(result.unwrap(), *built.block, "slot {slot}"),
+            }
             if payload_ranges.iter().any(|range| range.contains(&slot)) {
                 let expected = FIXTURE.included_slots.contains(&slot).then_some(&*built.envelope);
                 assert_eq!(self.reader.get_payload(slot).ok().as_ref(), expected, "slot {slot}");
@@ -212,7 +216,7 @@ impl Node {
     pub fn assert_history_is_complete(&self) {
         let coverage = self.reader.get_coverage();
         let anchor_slot = get_anchor(self.chain.get_finalized().unwrap().epoch).block.message.slot;
-        assert!(coverage.is_complete());
+        assert!(coverage.is_complete() && coverage.has_all_chunks());
         assert_eq!(coverage.get_verified_ranges(), [0..=anchor_slot - 1]);
         assert_eq!(self.reader.get_update(0).unwrap(), HOLDER.reader.get_update(0).unwrap());
         self.assert_history_is_real();

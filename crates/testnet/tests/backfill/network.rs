@@ -170,7 +170,10 @@ impl Network {
     }
 
     pub fn run_until_complete(&mut self, peer: PeerId) {
-        self.run_until(|network| network.nodes[&peer].service.get_progress().is_complete);
+        self.run_until(|network| {
+            let progress = network.nodes[&peer].service.get_progress();
+            progress.is_complete && progress.are_blocks_complete
+        });
     }
 
     /// Sends one request to `peer` and returns its response.

@@ -89,7 +89,7 @@ impl HistoryStore {
         for index in slots.start / SLOTS_PER_CHUNK..slots.end.div_ceil(SLOTS_PER_CHUNK) {
             let chunk_slots = get_chunk_slots(index);
             let mut start_slot = slots.start.max(chunk_slots.start);
-            if let Some(part) = self.staged.find_part(start_slot) {
+            if let Some(part) = self.staged.find_block_part(start_slot) {
                 let proven_end_slot = part.summary.end_slot.min(self.staged.get_anchor_slot() + 1);
                 start_slot = start_slot.max(proven_end_slot);
             }
@@ -115,7 +115,7 @@ impl HistoryStore {
                     }
                 }
                 let Some(slot) = damaged_slot else { break };
-                if self.staged.find_part(slot).is_none() || slot < chunk_slots.start {
+                if self.staged.find_block_part(slot).is_none() || slot < chunk_slots.start {
                     tracing::warn!(slot, "a finalized block is damaged, and its chunk is fetched");
                     self.staged.edit_entry(index).has_lost_blocks = true;
                 }

@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_history::{
-    AnchorData, CHUNKS_PER_PERIOD, ChunkLayout, PeriodRequest, VerifiedChunk, VerifyError,
-    write_roots,
+    AnchorData, CHUNKS_PER_PERIOD, PeriodRequest, VerifiedRecords, VerifyError, write_roots,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{Period, Root, get_period};
@@ -120,8 +119,8 @@ impl HistoryStore {
                     let manifest = &mut self.staged.manifests[(index / CHUNKS_PER_PERIOD) as usize];
                     let entry = &mut Arc::make_mut(manifest).chunks[index as usize % CHUNK_COUNT];
                     entry.parts[position].is_linked = is_linked;
-                    if is_linked && part.is_intact() {
-                        self.handle_linked_part(&part.summary);
+                    if is_linked && part.has_records() {
+                        self.handle_linked_part(&part);
                     }
                 }
             }
@@ -129,25 +128,22 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Stores `chunk`, the answer to `HistoryReader::find_link_chunk` under the distant `anchor`, so that no
+    /// Stores `records`, the answer to `HistoryReader::find_link_chunk` under the distant `anchor`, so that no
     /// slot loses its link in the move to `anchor`. Fails if it shows that to be of another chain.
     pub fn put_link(
         &mut self,
         anchor: &AnchorData,
-        chunk: &VerifiedChunk,
+        records: &VerifiedRecords,
     ) -> Result<(), StorageError> {
-        let request = chunk.get_summary().get_request();
-        let layout = ChunkLayout::decode(request, chunk.get_body());
-        if let (Some(stored), Ok(layout)) = (&self.staged.anchor, layout)
-            && request.get_slots().contains(&stored.header.slot)
-            && layout.get_root_at(stored.header.slot) != stored.root
+        if let Some(stored) = &self.staged.anchor
+            && records.get_slot_root(stored.header.slot).is_some_and(|root| root != stored.root)
         {
             return Err(StorageError::ConflictingHistory {
                 stored: stored.root,
                 given: anchor.root,
             });
         }
-        self.put_chunk(chunk)
+        self.put_records(records)
     }
 
     /// Withdraws the records from `first_period` on that are damaged or of another chain. The anchor

@@ -3,14 +3,15 @@
 use std::ops::Range;
 
 use cassowary_history::{
-    CHUNKS_PER_PERIOD, ChunkContents, ChunkRequest, ChunkSummary, VerifiedChunk, get_root_prefix,
+    CHUNKS_PER_PERIOD, ChunkContents, ChunkRequest, ChunkSummary, VerifiedChunk, VerifiedRecords,
+    get_root_prefix,
 };
 use cassowary_types::Encode;
 
 use super::{HistoryStore, ItemKind};
 use crate::StorageError;
 use crate::history::accept_unavailable;
-use crate::history::manifest::{BLOCKS_FILE_ID, Item, ItemState, Part};
+use crate::history::manifest::{BLOCKS_FILE_ID, Item, ItemState, Location, Part};
 
 /// Returns the union of `chunk` and the stored `body` with `summary`, if it is one part.
 fn join_chunks(
@@ -27,21 +28,30 @@ fn join_chunks(
     VerifiedChunk::restore(request, contents.encode().ok()?.into()).ok()
 }
 
+/// The blocks of a part that is written.
+pub(super) enum PartBlocks<'a> {
+    Absent,
+    Unwritten(&'a VerifiedChunk),
+    Stored(Location),
+}
+
 impl HistoryStore {
-    /// Stores `chunk`, unless a served part has all of it. Its branch can link other chunks.
-    pub fn put_chunk(&mut self, chunk: &VerifiedChunk) -> Result<(), StorageError> {
-        self.apply_withdrawals();
-        let index = chunk.get_summary().get_index();
-        if let Some(branch) = chunk.get_branch() {
-            let period = index / CHUNKS_PER_PERIOD;
-            self.staged.edit_manifest(period).tree.insert(index, chunk.get_summary().root, branch);
-            self.link_parts(period * CHUNKS_PER_PERIOD..(period + 1) * CHUNKS_PER_PERIOD, false)?;
+    /// Stores `records`, unless a served part has all of them. Their branch can link other chunks.
+    pub fn put_records(&mut self, records: &VerifiedRecords) -> Result<(), StorageError> {
+        self.put_branch(records)?;
+        let summary = records.get_summary();
+        if self.is_covered(summary, self.staged.iter_parts_of(summary.get_index())) {
+            return Ok(());
         }
-        let has_chunk = |part: &Part| part.has_blocks() && part.summary.covers(chunk.get_summary());
-        // The slots of a part after the anchor are not proven, and can be of another chain than `chunk`.
-        if chunk.get_summary().end_slot <= self.staged.get_anchor_slot() + 1
-            && self.staged.iter_parts_of(index).any(has_chunk)
-        {
+        let joined = self.join_records(records)?;
+        self.write_part(joined.as_ref().unwrap_or(records), PartBlocks::Absent)
+    }
+
+    /// Like `put_records`, for a chunk with its blocks.
+    pub fn put_chunk(&mut self, chunk: &VerifiedChunk) -> Result<(), StorageError> {
+        self.put_branch(chunk.get_records())?;
+        let index = chunk.get_summary().get_index();
+        if self.is_covered(chunk.get_summary(), self.staged.iter_block_parts_of(index)) {
             return Ok(());
         }
         let mut joined = None;
@@ -53,16 +63,57 @@ impl HistoryStore {
                 joined = join_chunks(chunk, &part.summary, &body).or(joined);
             }
         }
-        self.write_part(joined.as_ref().unwrap_or(chunk), None)
+        let chunk = joined.as_ref().unwrap_or(chunk);
+        self.write_part(chunk.get_records(), PartBlocks::Unwritten(chunk))?;
+        let records = self.join_records(chunk.get_records())?;
+        records.map_or(Ok(()), |records| self.write_part(&records, PartBlocks::Absent))
     }
 
-    /// Stores `chunk` in place of the parts that it covers. `stored_blocks` already has its blocks.
+    fn put_branch(&mut self, records: &VerifiedRecords) -> Result<(), StorageError> {
+        self.apply_withdrawals();
+        let Some(branch) = records.get_branch() else { return Ok(()) };
+        let (summary, period) =
+            (records.get_summary(), records.get_summary().get_request().get_period());
+        self.staged.edit_manifest(period).tree.insert(summary.get_index(), summary.root, branch);
+        self.link_parts(period * CHUNKS_PER_PERIOD..(period + 1) * CHUNKS_PER_PERIOD, false)
+    }
+
+    /// Returns whether one of the served `parts` has all that `summary` describes.
+    fn is_covered<'a>(
+        &self,
+        summary: &ChunkSummary,
+        mut parts: impl Iterator<Item = &'a Part>,
+    ) -> bool {
+        // The slots of a part after the anchor are not proven, and can be of another chain.
+        summary.end_slot <= self.staged.get_anchor_slot() + 1
+            && parts.any(|part| part.summary.covers(summary))
+    }
+
+    /// Returns the union of `records` and the stored ones that touch them, or `None` if those add nothing.
+    fn join_records(
+        &mut self,
+        records: &VerifiedRecords,
+    ) -> Result<Option<VerifiedRecords>, StorageError> {
+        let mut joined: Option<VerifiedRecords> = None;
+        for part in self.staged.get_stored_parts(records.get_summary().get_index()).to_vec() {
+            let records = joined.as_ref().unwrap_or(records);
+            if !records.get_summary().covers(&part.summary)
+                && let Some(stored) =
+                    accept_unavailable(self.get_staged_snapshot().restore_records(&part))?
+            {
+                joined = records.join(&stored).or(joined);
+            }
+        }
+        Ok(joined)
+    }
+
+    /// Stores a part in place of those that it covers. Without blocks, it replaces none that had some.
     pub(super) fn write_part(
         &mut self,
-        chunk: &VerifiedChunk,
-        stored_blocks: Option<ItemState>,
+        verified: &VerifiedRecords,
+        new_blocks: PartBlocks,
     ) -> Result<(), StorageError> {
-        let summary = chunk.get_summary();
+        let summary = verified.get_summary();
         let (index, is_final) = (summary.get_index(), summary.is_whole());
         let identity = get_root_prefix(summary.last_root) ^ summary.end_slot;
         let equal_part =
@@ -71,19 +122,15 @@ impl HistoryStore {
             equal_part.map_or_else(Default::default, |it| (it.records, it.blocks));
         let records = match records {
             ItemState::Stored(_) => records,
-            _ => self.write_item(ItemKind::Records, identity, is_final, &[chunk.get_records()])?,
+            _ => self.write_item(ItemKind::Records, identity, is_final, &[verified.get_bytes()])?,
         };
-        let blocks = match stored_blocks.unwrap_or(blocks) {
-            blocks @ ItemState::Stored(_) => blocks,
-            _ => {
-                let row_table = chunk.get_row_table().as_ssz_bytes();
-                self.write_item(
-                    ItemKind::Blocks,
-                    identity,
-                    is_final,
-                    &[chunk.get_body(), &row_table],
-                )?
+        let blocks = match (new_blocks, blocks) {
+            (PartBlocks::Stored(location), _) => ItemState::Stored(location),
+            (PartBlocks::Unwritten(chunk), ItemState::Absent | ItemState::Damaged) => {
+                let slices = [chunk.get_body(), &chunk.get_row_table().as_ssz_bytes()[..]];
+                self.write_item(ItemKind::Blocks, identity, is_final, &slices)?
             }
+            _ => blocks,
         };
         let mut part = Part { summary: summary.clone(), records, blocks, is_linked: false };
         if self.staged.get_chunk_root(index).is_none()
@@ -94,26 +141,35 @@ impl HistoryStore {
         part.is_linked = self.is_part_linked(&part)?;
         let entry = self.staged.edit_entry(index);
         let part_count = entry.parts.len();
-        entry
-            .parts
-            .retain(|old| !summary.covers(&old.summary) || old.is_served() && !part.is_linked);
+        let has_other_blocks = |old: &Part| {
+            !part.has_blocks()
+                && old.blocks != ItemState::Absent
+                && old.summary != *summary
+                && verified.get_slot_root(old.summary.end_slot - 1) == Some(old.summary.last_root)
+        };
+        entry.parts.retain(|old| {
+            !summary.covers(&old.summary)
+                || old.is_served() && !part.is_linked
+                || has_other_blocks(old)
+        });
         self.has_replaced_items |= entry.parts.len() < part_count;
         let position =
             entry.parts.partition_point(|old| old.summary.first_slot < summary.first_slot);
         entry.parts.insert(position, part.clone());
         if part.is_linked {
-            self.handle_linked_part(summary);
+            self.handle_linked_part(&part);
         }
-        Ok(())
+        // The new roots can link the parts that stay.
+        self.link_parts(index..index + 1, false)
     }
 
-    /// Drops what the newly linked part with `summary` makes obsolete.
-    pub(super) fn handle_linked_part(&mut self, summary: &ChunkSummary) {
-        let index = summary.get_index();
+    /// Drops what the newly linked `part` makes obsolete.
+    pub(super) fn handle_linked_part(&mut self, part: &Part) {
+        let (summary, index) = (&part.summary, part.summary.get_index());
         self.schedule_payload_check(summary.preceding_slot..summary.preceding_slot + 1);
         self.schedule_payload_check(summary.get_slots());
         let Some(entry) = self.staged.get_entry(index) else { return };
-        let has_lost_blocks = entry.has_lost_blocks && !summary.has_start;
+        let has_lost_blocks = entry.has_lost_blocks && !(summary.has_start && part.has_blocks());
         let roots = if summary.is_whole() { ItemState::Absent } else { entry.roots };
         if (has_lost_blocks, roots) != (entry.has_lost_blocks, entry.roots) {
             let entry = self.staged.edit_entry(index);
@@ -130,7 +186,7 @@ impl HistoryStore {
             let Some(location) = part.blocks.get_location() else { continue };
             let body = accept_unavailable(self.get_staged_snapshot().read_body(&part))?;
             match body.and_then(|body| VerifiedChunk::restore(request, body.into()).ok()) {
-                Some(chunk) => self.write_part(&chunk, None)?,
+                Some(chunk) => self.write_part(chunk.get_records(), PartBlocks::Absent)?,
                 None => self.withdraw_items([(
                     Item::Data { period: request.get_period(), location },
                     false,
@@ -145,11 +201,12 @@ impl HistoryStore {
     pub fn remove_blocks(&mut self, indices: Range<u64>) -> Result<(), StorageError> {
         self.apply_withdrawals();
         for index in indices {
-            let is_removable = |part: &Part| part.is_served() && part.summary.is_whole();
-            if let Some(position) =
-                self.staged.get_stored_parts(index).iter().position(is_removable)
+            let whole_part = self.staged.iter_parts_of(index).find(|it| it.summary.is_whole());
+            if let Some(part) =
+                whole_part.map(|it| Part { blocks: ItemState::Absent, ..it.clone() })
             {
-                self.staged.edit_entry(index).parts[position].blocks = ItemState::Absent;
+                let entry = self.staged.edit_entry(index);
+                (entry.parts, entry.has_lost_blocks) = (vec![part], false);
             }
         }
         self.has_replaced_items = true;

@@ -50,7 +50,7 @@ fn damaged_block_costs_no_other_block_or_payload_of_its_chunk() {
         let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), NO_BACKFILL);
         store.set_anchor(CHAIN.get_anchor(1450)).unwrap();
         let reader = store.get_reader();
-        for request in reader.get_coverage().get_missing_chunks() {
+        for request in reader.get_coverage().get_missing_records() {
             fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
         }
         store.commit().unwrap();
@@ -68,7 +68,7 @@ fn damaged_block_whose_chunk_no_peer_has_stays_missing_and_releases_the_source()
     let mut store = CHAIN.open_store(CHAIN.create_holder(128).1, NO_BACKFILL);
     for slot in [700, 8400, 16_383] {
         assert_eq!(store.archive(CHAIN.get_anchor(slot), &source).unwrap(), slot);
-        assert_eq!(store.get_reader().get_coverage().get_missing_chunks()[0].index, 1);
+        assert_eq!(store.get_reader().get_coverage().get_missing_records()[0].index, 1);
     }
 }
 

@@ -236,7 +236,7 @@ fn replacement_reuses_the_space_of_a_withdrawn_chunk() {
         let reader = store.get_reader();
         let requests = (0..).map_while(|index| CHAIN.get_anchor(1450).get_chunk_request(index));
         requests.for_each(|request| drop(reader.read_chunk_response(request)));
-        assert_eq!(reader.get_coverage().get_missing_chunks().len(), 2);
+        assert_eq!(reader.get_coverage().get_missing_records().len(), 2);
         if is_reopened {
             store.commit().unwrap();
             store = CHAIN.open_store(disk.clone(), KEEP_ALL);

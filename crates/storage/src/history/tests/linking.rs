@@ -37,7 +37,7 @@ fn check_no_fork_answer(reader: &HistoryReader) {
     check_default_records(reader);
     let anchor = CHAIN.get_anchor(LAST_SLOT);
     for slot in 1..=700 {
-        check_result(reader.get_header(slot), HOLDER.get_header(slot));
+        check_result(reader.get_signed_header(slot), HOLDER.get_signed_header(slot));
         check_result(reader.get_payload(slot), HOLDER.get_payload(slot));
         let request = PayloadRequest { slots: vec![slot] };
         check_result(
@@ -69,7 +69,11 @@ fn check_fork_is_replaced(mut store: HistoryStore, disk: Arc<MemoryDisk>) {
     backfill(&mut store, &HOLDER).unwrap();
     assert!(reader.get_coverage().is_complete());
     for slot in 1..=700 {
-        assert_eq!(reader.get_header(slot).ok(), HOLDER.get_header(slot).ok(), "slot {slot}");
+        assert_eq!(
+            reader.get_signed_header(slot).ok(),
+            HOLDER.get_signed_header(slot).ok(),
+            "slot {slot}"
+        );
         assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
     }
     let report = audit_history(disk).unwrap();
@@ -78,7 +82,7 @@ fn check_fork_is_replaced(mut store: HistoryStore, disk: Arc<MemoryDisk>) {
 
 /// Fetches all chunks, and checks the records after each one near the earlier anchors at `slots`.
 fn check_each_step_of_backfill(mut store: HistoryStore, slots: &[Slot]) {
-    for request in store.get_reader().get_coverage().get_missing_chunks().into_iter().rev() {
+    for request in store.get_reader().get_coverage().get_missing_records().into_iter().rev() {
         fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
         if slots.iter().any(|slot| request.index.abs_diff(slot / 256) <= 1) {
             store.commit().unwrap();
@@ -220,13 +224,13 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
         for slot in &slots[1..] {
             store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
             check_default_records(&store.get_reader());
-            if let Some(request) = store.get_reader().get_coverage().get_missing_chunks().pop() {
+            if let Some(request) = store.get_reader().get_coverage().get_missing_records().pop() {
                 fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
                 store.commit().unwrap();
             }
             let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), options).get_reader();
             let coverage = reader.get_coverage();
-            assert!(coverage.get_missing_chunks().is_empty(), "{slots:?}");
+            assert!(coverage.get_missing_records().is_empty(), "{slots:?}");
             assert!(coverage.get_missing_payloads().iter().all(|it| it.slots[0] >= slots[0]));
             for slot in 0..slots[0] {
                 assert!(coverage.is_verified(slot), "slot {slot} of {slots:?}");

@@ -63,7 +63,7 @@ fn check_answers(disk: Arc<MemoryDisk>) -> HistoryStore {
         OLD_CHAIN.check_record(&reader, 64, slot);
         reader.get_bootstrap(OLD_CHAIN.get_root_at(slot)).unwrap();
     }
-    let missing_chunks = reader.get_coverage().get_missing_chunks();
+    let missing_chunks = reader.get_coverage().get_missing_records();
     assert!(missing_chunks.iter().map(|request| request.index).eq([31]), "{missing_chunks:?}");
     let is_old = |name: &String| {
         ["chunk-suffix-", "retained-", "lost-", "payload-table-"]

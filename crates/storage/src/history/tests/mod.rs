@@ -13,7 +13,7 @@ mod serving;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, LazyLock};
 
-use cassowary_history::{HistoryAnchor, PayloadRequest};
+use cassowary_history::{BlocksRequest, HistoryAnchor, PayloadRequest};
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::{BlockRecord, PayloadStatus, Root, Slot};
@@ -242,6 +242,38 @@ fn fetch_chunk(
     store.put_chunk(&chunk)
 }
 
+fn fetch_records(
+    store: &mut HistoryStore,
+    peer: &HistoryReader,
+    index: u64,
+) -> Result<(), StorageError> {
+    let anchor = store.get_anchor().unwrap();
+    let request = anchor.get_chunk_request(index).unwrap();
+    let response = peer.read_records_response(request).unwrap();
+    store.put_records(&anchor.verify_records(request, response).unwrap())
+}
+
+/// Fetches the blocks of a chunk whose records are committed, in responses of at most `max_bytes`.
+fn fetch_blocks(
+    store: &mut HistoryStore,
+    peer: &HistoryReader,
+    index: u64,
+    max_bytes: usize,
+) -> Result<(), StorageError> {
+    let commitments = store.get_reader().get_block_commitments(index * 256).unwrap();
+    let (mut slots, mut pieces) = (commitments.get_request().get_slots(), Vec::new());
+    while !slots.is_empty() {
+        let request =
+            BlocksRequest { start_slot: slots.start, slot_count: slots.clone().count() as u16 };
+        let response = peer.read_blocks_response(request, max_bytes).unwrap();
+        let piece =
+            store.get_anchor().unwrap().verify_blocks(&commitments, request, response).unwrap();
+        slots.start = piece.get_slots().end;
+        pieces.push(piece);
+    }
+    store.put_chunk(&commitments.assemble_chunk(&pieces).unwrap())
+}
+
 fn fetch_payloads(
     store: &mut HistoryStore,
     peer: &HistoryReader,
@@ -256,8 +288,8 @@ fn fetch_payloads(
 /// Fetches all that `store` lacks from `peer`, except records of an update that `peer` has replaced.
 fn backfill(store: &mut HistoryStore, peer: &HistoryReader) -> Result<(), StorageError> {
     let reader = store.get_reader();
-    for request in reader.get_coverage().get_missing_chunks().into_iter().rev() {
-        fetch_chunk(store, peer, request.index)?;
+    for request in reader.get_coverage().get_missing_records().into_iter().rev() {
+        fetch_records(store, peer, request.index)?;
     }
     for request in reader.get_coverage().get_missing_periods() {
         if let Ok(response) = peer.read_period_response(request) {
@@ -269,6 +301,9 @@ fn backfill(store: &mut HistoryStore, peer: &HistoryReader) -> Result<(), Storag
     store.commit()?;
     for request in reader.get_coverage().get_missing_payloads() {
         fetch_payloads(store, peer, &request)?;
+    }
+    for request in reader.get_coverage().get_missing_blocks() {
+        fetch_blocks(store, peer, request.index, 64 * 1024)?;
     }
     store.commit()
 }

@@ -33,7 +33,7 @@ fn removed_blocks_free_their_disk_space_and_leave_every_proof() {
         CHAIN.check_record(&reader, slot, 1450);
         assert!(reader.get_payload(slot).ok() == HOLDER.get_payload(slot).ok(), "slot {slot}");
         match reader.get_block(slot) {
-            Err(HistoryError::Pruned) => assert!((256..512).contains(&slot)),
+            Err(HistoryError::NotHeld) => assert!((256..512).contains(&slot)),
             result => {
                 assert!(result.ok() == HOLDER.get_block(slot).ok() && !(256..512).contains(&slot))
             }

@@ -80,10 +80,10 @@ fn older_source_is_released_only_as_far_as_the_history_has_its_blocks() {
     }
 }
 
-fn fetch_link(store: &HistoryStore, anchor: &HistoryAnchor) -> cassowary_history::VerifiedChunk {
+fn fetch_link(store: &HistoryStore, anchor: &HistoryAnchor) -> cassowary_history::VerifiedRecords {
     let index = store.get_reader().find_link_chunk(anchor.get_data(), 0).unwrap();
     let request = anchor.get_chunk_request(index).unwrap();
-    anchor.verify_chunk(request, HOLDER.read_chunk_response(request).unwrap()).unwrap()
+    anchor.verify_records(request, HOLDER.read_records_response(request).unwrap()).unwrap()
 }
 
 #[test]
@@ -123,7 +123,8 @@ fn link_to_an_abandoned_checkpoint_of_another_chain_costs_no_own_block() {
         CHAIN.get_anchor(LAST_SLOT),
         HOLDER.get_coverage().anchor.clone().unwrap().get_chunk_request(0).unwrap(),
     );
-    let link = anchor.verify_chunk(request, HOLDER.read_chunk_response(request).unwrap()).unwrap();
+    let link =
+        anchor.verify_records(request, HOLDER.read_records_response(request).unwrap()).unwrap();
     store.put_link(anchor.get_data(), &link).unwrap();
     assert_eq!(linking::FORK.archive(&mut store, 0, 200).unwrap(), 200);
     assert_eq!(store.get_reader().get_coverage().get_verified_ranges(), [0..=199]);

@@ -159,8 +159,8 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
             for slot in (join_slot..slot.min(join_slot + 180)).step_by(7) {
                 assert_eq!(reader.get_block(slot).ok(), HOLDER.get_block(slot).ok(), "slot {slot}");
                 assert_eq!(
-                    reader.get_header(slot).ok(),
-                    HOLDER.get_header(slot).ok(),
+                    reader.get_signed_header(slot).ok(),
+                    HOLDER.get_signed_header(slot).ok(),
                     "slot {slot}"
                 );
                 assert_eq!(
@@ -322,7 +322,7 @@ fn stall_of_over_a_period_after_a_join_loses_no_payload() {
     let mut store = CHAIN.open_store(Arc::default(), options);
     assert!(CHAIN.archive(&mut store, 64, 16_383).unwrap() > 700);
     let reader = store.get_reader();
-    for request in reader.get_coverage().get_missing_chunks() {
+    for request in reader.get_coverage().get_missing_records() {
         fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
     }
     store.commit().unwrap();

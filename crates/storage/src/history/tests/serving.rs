@@ -52,7 +52,7 @@ fn blocks_payloads_and_updates_read_back() {
     for block in &CHAIN.blocks {
         let slot = block.header.slot;
         assert_eq!(HOLDER.get_block(slot).unwrap(), *block.block);
-        assert_eq!(HOLDER.get_header(slot).unwrap().message, block.header);
+        assert_eq!(HOLDER.get_header(slot).unwrap(), block.header);
         match (HOLDER.get_payload(slot), CHAIN.is_payload_included(slot)) {
             (Ok(envelope), Some(true)) => assert_eq!(envelope, *block.envelope),
             (Err(HistoryError::NotFound(_)), Some(false))

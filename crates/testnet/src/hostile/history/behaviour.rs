@@ -1,4 +1,4 @@
-//! The ways in which a hostile history peer misbehaves.
+//! The ways in which a hostile history peer misbehaves. One that forges chunks also sends their records.
 
 use cassowary_history::backfill::ItemKind;
 
@@ -60,7 +60,7 @@ impl Behaviour {
             | Self::OmitMiddleBlock
             | Self::OmitLastBlock
             | Self::EmptyRange
-            | Self::HighlyCompressed => kind == ItemKind::Chunk,
+            | Self::HighlyCompressed => matches!(kind, ItemKind::Records | ItemKind::Chunk),
             Self::InventedCommittee | Self::OrphanedUpdate | Self::NonBestUpdate => {
                 kind == ItemKind::Period
             }

@@ -37,9 +37,9 @@ impl ChunkForger {
         behaviour: Behaviour,
         request: ChunkRequest,
         keys: &Keys,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<ChunkContents> {
         if behaviour == Behaviour::FakeHistory {
-            return self.build_fake_chunk(request, keys)?.encode().ok();
+            return self.build_fake_chunk(request, keys);
         }
         let mut chunk = self.read_chunk(request)?;
         let (last_row, middle_row) = (chunk.blocks.len().checked_sub(1)?, chunk.blocks.len() / 2);
@@ -68,7 +68,7 @@ impl ChunkForger {
             }
             _ => return None,
         }
-        chunk.encode().ok()
+        Some(chunk)
     }
 
     fn read_chunk(&self, request: ChunkRequest) -> Option<ChunkContents> {

@@ -6,10 +6,10 @@ use bytes::Bytes;
 use cassowary_history::backfill::{Inventory, ItemKind};
 use cassowary_history::checkpoint::encode_checkpoint_piece;
 use cassowary_history::messages::{
-    Availability, CheckpointHeader, CheckpointStatus, HistoryQuery, HistoryRequest,
+    CheckpointHeader, CheckpointStatus, HistoryQuery, HistoryRequest, RecordAvailability,
     encode_size_notice,
 };
-use cassowary_history::{PayloadRequest, PayloadResponse};
+use cassowary_history::{PayloadRequest, PayloadResponse, RecordContents};
 use cassowary_protocol::history::build_availability;
 use cassowary_state::Anchor;
 use cassowary_storage::{HistoryError, HistoryReader};
@@ -91,13 +91,13 @@ impl Forger {
     }
 
     /// Returns the claims of this peer. It also claims to be downloading, to be polled often.
-    pub fn build_availability(&self) -> Availability {
-        let mut availability =
-            build_availability(&self.reader.get_coverage(), &Inventory::default());
+    pub fn build_availability(&self) -> RecordAvailability {
+        let mut claims = build_availability(&self.reader.get_coverage(), &Inventory::default());
+        let availability = &mut claims.availability;
         availability.is_downloading = true;
         let is_announced = |kind| self.options.behaviour.is_announced(kind);
-        if !is_announced(ItemKind::Chunk) {
-            availability.chunks = Default::default();
+        if !is_announced(ItemKind::Records) {
+            (availability.chunks, claims.records) = Default::default();
         }
         if !is_announced(ItemKind::Period) {
             (availability.periods, availability.recent_periods) = Default::default();
@@ -105,7 +105,7 @@ impl Forger {
         if !is_announced(ItemKind::Payloads) {
             availability.payload_ranges.clear();
         }
-        availability
+        claims
     }
 
     pub fn handle_request(&mut self, peer: PeerId, service: Service, body: &[u8]) -> Reply {
@@ -118,7 +118,10 @@ impl Forger {
         let Some(correct) = self.read_correct_response(&request.query) else {
             return Reply::Refused(Refusal::Unavailable);
         };
-        if let HistoryQuery::Availability(_) | HistoryQuery::CheckpointStatus(_) = request.query {
+        if let HistoryQuery::Availability(_)
+        | HistoryQuery::Inventory(_)
+        | HistoryQuery::CheckpointStatus(_) = request.query
+        {
             return Reply::Correct(correct);
         }
         let max_bytes = request.max_response_bytes as usize;
@@ -159,7 +162,11 @@ impl Forger {
                     && checkpoint == self.anchor.checkpoint
         };
         match query {
-            HistoryQuery::Availability(_) => Some(self.build_availability().as_ssz_bytes().into()),
+            HistoryQuery::Availability(_) => {
+                Some(self.build_availability().availability.as_ssz_bytes().into())
+            }
+            HistoryQuery::Inventory(_) => Some(self.build_availability().as_ssz_bytes().into()),
+            HistoryQuery::Records(request) => self.reader.read_records_response(*request).ok(),
             HistoryQuery::Chunk(request) => self.reader.read_chunk_response(*request).ok(),
             HistoryQuery::Period(request) => self.reader.read_period_response(*request).ok(),
             HistoryQuery::Payloads(request) => self.reader.read_payload_response(request).ok(),
@@ -177,12 +184,17 @@ impl Forger {
         let behaviour = self.options.behaviour;
         match query {
             _ if behaviour == Behaviour::FlippedByte => Some(self.flip_byte(correct.to_vec())),
-            HistoryQuery::Chunk(request) => {
+            HistoryQuery::Chunk(request) | HistoryQuery::Records(request) => {
                 // Fake history merges into the real one at the newest chunk, if there are several.
                 let newest_index = self.anchor.block.message.slot / SLOTS_PER_CHUNK;
                 let is_real =
                     behaviour == Behaviour::FakeHistory && request.index >= newest_index.max(1);
-                (!is_real).then(|| self.chunks.forge_chunk(behaviour, *request, &self.keys))?
+                let chunk = (!is_real)
+                    .then(|| self.chunks.forge_chunk(behaviour, *request, &self.keys))??;
+                match query {
+                    HistoryQuery::Chunk(_) => chunk.encode().ok(),
+                    _ => Some(RecordContents::from_chunk(chunk).encode_records()),
+                }
             }
             HistoryQuery::Period(_) => forge_period(behaviour, correct, &self.keys),
             HistoryQuery::Payloads(request) if behaviour == Behaviour::PayloadForEmptyBlock => {

@@ -127,7 +127,7 @@ async fn serve_requests(
 ) -> anyhow::Result<()> {
     let mut recorder = AttackRecorder::new(options, identity);
     history.commands.send(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete)).await?;
-    let chunk_count = forger.build_availability().anchor_slot / SLOTS_PER_CHUNK;
+    let chunk_count = forger.build_availability().availability.anchor_slot / SLOTS_PER_CHUNK;
     let (mut peers, mut deceived_peers) = (BTreeSet::new(), BTreeSet::new());
     // Every node sends a request when it connects, and no hostile history peer does. A flood of
     // those would use up the upload of a trickling one before a node gets its availability.

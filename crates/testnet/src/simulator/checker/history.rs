@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, bail, ensure};
-use cassowary_storage::{BlockKey, HistoryError, HistoryReader};
+use cassowary_storage::{BlockKey, HistoryCoverage, HistoryError, HistoryReader};
+use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{LightClientUpdate, PayloadStatus, Period, Root, Slot, get_period};
 
 use super::finality::FinalityChecker;
@@ -31,6 +32,7 @@ struct HostHistory {
     /// What the host has reported as verified, all of which has been read back.
     verified: Ranges,
     payloads: Ranges,
+    blocks: Ranges,
     /// Whether the directory is the fixture's or a backup, whose contents need no second check.
     is_copied: bool,
     is_damaged: bool,
@@ -86,9 +88,10 @@ impl HistoryChecker {
         history.coverage_version = None;
         if std::mem::take(&mut history.is_copied) {
             (history.verified, history.payloads) = (ranges, coverage.get_payload_ranges());
+            history.blocks = list_block_ranges(&coverage);
         }
         // The newest writes are those that a power loss can take, so they are read again.
-        for ranges in [&mut history.verified, &mut history.payloads] {
+        for ranges in [&mut history.verified, &mut history.payloads, &mut history.blocks] {
             if let Some(range) = ranges.last_mut() {
                 *range = *range.start()..=range.end().saturating_sub(64);
             }
@@ -130,7 +133,10 @@ impl HistoryChecker {
             let is_damaged = history.is_damaged || history.damaged_payload_slots.contains(&slot);
             (slot, is_damaged, check_payload(slot, reader, finality, ledger))
         });
-        for (slot, is_damaged, result) in records.chain(bodies) {
+        let block_ranges = list_block_ranges(&coverage);
+        let blocks = iter_new_slots(&block_ranges, &history.blocks)
+            .map(|slot| (slot, history.is_damaged, check_block(slot, reader, finality, ledger)));
+        for (slot, is_damaged, result) in records.chain(bodies).chain(blocks) {
             self.checked_slot_count += 1;
             match result {
                 Err(error)
@@ -150,7 +156,7 @@ impl HistoryChecker {
                 }
             }
         }
-        (history.verified, history.payloads) = (verified, payloads);
+        (history.verified, history.payloads, history.blocks) = (verified, payloads, block_ranges);
 
         let Some(anchor) = coverage.get_anchor_header() else { return Ok(None) };
         for period in 0..=get_period(anchor.slot) {
@@ -193,6 +199,44 @@ fn check_record(
     );
     let is_included = status.map(|status| status == PayloadStatus::Full);
     ensure!(record.payload_included == is_included, "payload_included is not {is_included:?}");
+    if let Some(proof) = record.block {
+        let body = &expected.message.body;
+        ensure!(
+            (&proof.bid, &proof.sync_aggregate)
+                == (expected.message.get_bid(), &body.sync_aggregate),
+            "the bid or the sync aggregate is not that of block {root}"
+        );
+    }
+    match reader.get_block(slot) {
+        Err(HistoryError::NotHeld) if status.is_some() => Ok(()),
+        Err(HistoryError::NotFound(_)) if status.is_none() => Ok(()),
+        result => {
+            ensure!(status.is_some() && result? == **expected, "the block is not {root}");
+            Ok(())
+        }
+    }
+}
+
+/// Returns the verified slots of the chunks whose blocks a host can send.
+fn list_block_ranges(coverage: &HistoryCoverage) -> Ranges {
+    let mut ranges = Ranges::new();
+    for slot in coverage.get_verified_ranges().iter().cloned().flatten() {
+        if slot % SLOTS_PER_CHUNK < coverage.get_chunk_slot_count(slot / SLOTS_PER_CHUNK).into() {
+            let start = ranges.pop_if(|last| last.end() + 1 == slot).map_or(slot, |it| *it.start());
+            ranges.push(start..=slot);
+        }
+    }
+    ranges
+}
+
+fn check_block(
+    slot: Slot,
+    reader: &HistoryReader,
+    finality: &FinalityChecker,
+    ledger: &Ledger,
+) -> Result<()> {
+    let (root, status) = find_block(slot, finality, ledger)?;
+    let expected = &ledger.get_block(root)?.block;
     ensure!(status.is_none() || reader.get_block(slot)? == **expected, "the block is not {root}");
     Ok(())
 }

@@ -103,7 +103,7 @@ impl SwarmNode {
 
     pub fn new_holder(history: History) -> Self {
         let mut node = Self::new(history, 0);
-        node.held[ItemKind::Chunk] = (0..history.chunk_count).collect();
+        node.held[ItemKind::Records] = (0..history.chunk_count).collect();
         node.commands.push(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete));
         node
     }
@@ -124,8 +124,8 @@ impl SwarmNode {
         let Self { join_time, completion_time, download_times, uploads, limits_mbit, held, .. } =
             std::mem::take(self);
         let mut missing = Inventory::default();
-        missing[ItemKind::Chunk] =
-            (0..history.chunk_count).filter(|it| !held[ItemKind::Chunk].contains(*it)).collect();
+        missing[ItemKind::Records] =
+            (0..history.chunk_count).filter(|it| !held[ItemKind::Records].contains(*it)).collect();
         *self = Self {
             join_time: join_time.or(Some(now)),
             completion_time,
@@ -206,9 +206,9 @@ impl SwarmNode {
     fn list_claims(&self, availability: Availability) -> Claims {
         let mut claims =
             Claims { is_downloading: availability.is_downloading, ..Claims::default() };
-        claims.items[ItemKind::Chunk] = availability.chunks.to_set(self.history.chunk_count);
+        claims.items[ItemKind::Records] = availability.chunks.to_set(self.history.chunk_count);
         for bitmap in &availability.recent_uploads {
-            claims.recent_uploads[ItemKind::Chunk] = bitmap.to_set(self.history.chunk_count);
+            claims.recent_uploads[ItemKind::Records] = bitmap.to_set(self.history.chunk_count);
         }
         claims
     }
@@ -265,8 +265,8 @@ impl SwarmNode {
         for (_, id) in requests {
             let availability = Availability {
                 is_downloading,
-                chunks: Bitmap::new(&self.held[ItemKind::Chunk]),
-                recent_uploads: vec![Bitmap::new(&recent_uploads[ItemKind::Chunk])],
+                chunks: Bitmap::new(&self.held[ItemKind::Records]),
+                recent_uploads: vec![Bitmap::new(&recent_uploads[ItemKind::Records])],
                 ..Availability::default()
             };
             send_response(id, Ok(availability.as_ssz_bytes().into()));

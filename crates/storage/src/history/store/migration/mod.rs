@@ -19,6 +19,7 @@ use rayon::prelude::*;
 use self::version_2::{
     LOST_ITEMS_FILE, LostItems, MANIFEST_FILE, RETAINED_ANCHOR_PREFIX, SUFFIX_PREFIX, SuffixRecord,
 };
+use super::parts::PartBlocks;
 use super::{HistoryStore, RECORDS_FILE};
 use crate::history::HistoryOptions;
 use crate::history::coverage::get_chunk_slots;
@@ -154,7 +155,9 @@ impl HistoryStore {
             old.chunks.par_iter().flatten().map(restore_chunk).collect();
         for (index, location, chunk) in chunks? {
             match chunk {
-                Some(chunk) => self.write_part(&chunk, Some(ItemState::Stored(location)))?,
+                Some(chunk) => {
+                    self.write_part(chunk.get_records(), PartBlocks::Stored(location))?
+                }
                 None => {
                     self.shared.report_damage(location);
                     self.staged.edit_entry(index).has_lost_blocks = true;
