@@ -24,9 +24,10 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 20] = [
+pub const TARGETS: [(&str, Target); 22] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
+    ("blocks", history_items::check_blocks),
     ("chunk", history_items::check_chunk),
     ("history-record", light_client::check_history_record),
     ("history-service", history_service::check_backfill),
@@ -38,6 +39,7 @@ pub const TARGETS: [(&str, Target); 20] = [
     ("payloads", history_items::check_payloads),
     ("peers", peers::check_exchange),
     ("period", history_items::check_period),
+    ("records", history_items::check_records),
     ("relay", relay::check_frames),
     ("shards", shards::check_shards),
     ("state-pieces", state_pieces::check_download),

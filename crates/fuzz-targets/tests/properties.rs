@@ -24,7 +24,7 @@ fn check_target(name: &str, case_count: u32, max_script_bytes: usize) {
 
 #[test]
 fn edited_history_response_is_rejected() {
-    for name in ["chunk", "period", "payloads"] {
+    for name in ["blocks", "chunk", "records", "period", "payloads"] {
         check_target(name, 1000, 128);
     }
 }

@@ -171,3 +171,19 @@ fn slashings_of_validators_beyond_the_limit_of_version_1_round_trip() {
         check_round_trip(&contents);
     }
 }
+
+#[test]
+fn maximal_records_and_the_longest_row_fit_their_limits() {
+    let contents = build_contents(1, |_, _| 32_768);
+    assert!(contents.encode().unwrap().len() < MIN_BLOCKS_RESPONSE_LIMIT * 7 / 10);
+    let mut records = RecordContents::from_chunk(contents);
+    let outline = records.blocks[0].clone();
+    let create_outline = |slot| BlockOutline {
+        header: BeaconBlockHeader { slot, ..outline.header },
+        ..outline.clone()
+    };
+    records.blocks = (0..SLOTS_PER_CHUNK).map(create_outline).collect();
+    records.checkpoint_field_roots = (0..8).map(|seed| [derive_root(seed); 32]).collect();
+    let length = records.encode_records().len();
+    assert!((100_000..MAX_RECORDS_RESPONSE_BYTES - 4096).contains(&length), "{length}");
+}

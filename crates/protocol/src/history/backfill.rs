@@ -351,7 +351,7 @@ impl Backfill {
             self.download.get_or_insert((now, 0));
         }
         self.progress = HistoryProgress {
-            is_complete: is_anchor_current && unverified_count == 0 && self.unarchived.is_none(),
+            is_complete: is_anchor_current && coverage.is_complete() && self.unarchived.is_none(),
             are_blocks_complete: is_anchor_current
                 && coverage.are_blocks_complete()
                 && self.unarchived.is_none(),

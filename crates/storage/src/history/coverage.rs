@@ -73,7 +73,8 @@ impl HistoryCoverage {
         self.verified_ranges.get(index).filter(|range| range.contains(&slot))
     }
 
-    /// Returns whether there is an anchor, and no record, period record or retained payload is missing.
+    /// Returns whether there is an anchor, and no record, period record or retained payload is missing, nor
+    /// any required block that this node had.
     pub fn is_complete(&self) -> bool {
         self.is_complete
     }
@@ -353,7 +354,9 @@ impl HistoryCoverage {
             && self.iter_missing_periods().next().is_none();
         let are_blocks_complete =
             are_records_complete && self.iter_missing_blocks().next().is_none();
-        let is_complete = are_records_complete && self.iter_missing_payloads().next().is_none();
+        let is_complete = are_records_complete
+            && self.iter_missing_payloads().next().is_none()
+            && !self.iter_missing_blocks().any(|request| self.has_damaged_blocks(request.index));
         let verified_ranges = self.collect_ranges(0, |_| Some(SlotSet::default()));
         Arc::new(Self {
             version,

@@ -6,6 +6,7 @@ mod checkpoint;
 mod fixture;
 mod forgery;
 mod network;
+mod records;
 mod recovery;
 mod rejoin;
 mod serving;

@@ -4,15 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_protocol::history::{CheckpointError, JobResult, Output};
 use cassowary_state::Anchor;
 use cassowary_storage::{HistoryOptions, StorageError};
 use cassowary_testnet::hostile::history::{Behaviour, Forger, ForgerOptions, Reply};
 use cassowary_types::p2p::{
     HistoryCoverage, InboundId, NetworkCommand, NetworkEvent, Offense, OutboundRequest, PeerId,
-    RequestError, RequestId, Service,
+    Refusal, RequestError, RequestId, Service,
 };
-use cassowary_types::{Epoch, Root, Timestamp};
+use cassowary_types::{Decode, Encode, Epoch, Root, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -22,6 +23,8 @@ const HONEST_DELAY_MS: std::ops::Range<u64> = 20..60;
 /// Hostile peers are faster than honest ones.
 const HOSTILE_DELAY: Duration = Duration::from_millis(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// The last variant of `HistoryQuery` in release 0.5.3.
+const LAST_LEGACY_SELECTOR: u8 = 6;
 const MAX_RUN_TIME: Duration = Duration::from_secs(300);
 /// The peer that sends the requests of `Network::query`.
 const CLIENT: PeerId = PeerId(Root::ZERO);
@@ -45,6 +48,10 @@ pub struct Network {
     /// Each node with a peer that it protects from eviction.
     pub protections: BTreeSet<(PeerId, PeerId)>,
     pub advertisements: BTreeMap<PeerId, HistoryCoverage>,
+    /// The nodes that refuse the queries that release 0.5.3 lacks.
+    pub legacy_peers: BTreeSet<PeerId>,
+    /// The queries that honest nodes have received.
+    pub queries: Vec<HistoryQuery>,
     pub forged_response_count: usize,
     pub request_count: usize,
     pub checkpoints: BTreeMap<PeerId, Result<Anchor, CheckpointError>>,
@@ -311,6 +318,17 @@ impl Network {
         }
         self.schedule(timeout, Event::Response(id, Err(RequestError::Timeout)));
         let Some(forger) = self.forgers.get_mut(&peer) else {
+            let query = HistoryRequest::from_ssz_bytes(&body).ok().map(|request| request.query);
+            let is_unknown =
+                query.as_ref().is_some_and(|it| it.as_ssz_bytes()[0] > LAST_LEGACY_SELECTOR);
+            if is_unknown && self.legacy_peers.contains(&peer) {
+                let result = Err(Refusal::InvalidRequest.into());
+                return self.schedule(
+                    Duration::from_millis(HONEST_DELAY_MS.start),
+                    Event::Response(id, result),
+                );
+            }
+            self.queries.extend(query);
             let (event, delay) = (
                 NetworkEvent::Request {
                     id,

@@ -75,7 +75,7 @@ fn read_all_history(reader: &HistoryReader, expected: &HistoryReader, anchor_slo
     ) {
         match result {
             Ok(value) => assert!(value == expected.unwrap()),
-            Err(HistoryError::NotYetVerified) => {}
+            Err(HistoryError::NotYetVerified | HistoryError::NotHeld) => {}
             Err(error) => {
                 assert_eq!(Some(error.to_string()), expected.err().map(|error| error.to_string()))
             }
@@ -92,6 +92,10 @@ fn read_all_history(reader: &HistoryReader, expected: &HistoryReader, anchor_slo
     }
     for request in (0..).map_while(|index| anchor.get_chunk_request(index)) {
         check_result(reader.read_chunk_response(request), expected.read_chunk_response(request));
+        check_result(
+            reader.read_records_response(request),
+            expected.read_records_response(request),
+        );
     }
     check_result(reader.get_update(0), expected.get_update(0));
     reader.scrub(0, usize::MAX).unwrap();
@@ -220,7 +224,8 @@ fn audit_counts_every_item_and_withdraws_a_damaged_one() {
     disk.open_file("data-0").unwrap().write_at(100_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 1);
     let coverage = CHAIN.open_store(disk, KEEP_ALL).get_reader().get_coverage();
-    assert_eq!(coverage.get_verified_ranges(), [256..=LAST_SLOT - 1]);
+    assert_eq!(coverage.get_verified_ranges(), [0..=LAST_SLOT - 1]);
+    assert_eq!((coverage.get_chunk_slot_count(0), coverage.get_missing_blocks().len()), (0, 1));
     assert!(audit_history(Arc::new(MemoryDisk::default())).is_err());
 }
 
@@ -236,7 +241,7 @@ fn replacement_reuses_the_space_of_a_withdrawn_chunk() {
         let reader = store.get_reader();
         let requests = (0..).map_while(|index| CHAIN.get_anchor(1450).get_chunk_request(index));
         requests.for_each(|request| drop(reader.read_chunk_response(request)));
-        assert_eq!(reader.get_coverage().get_missing_records().len(), 2);
+        assert_eq!(reader.get_coverage().get_missing_blocks().len(), 2);
         if is_reopened {
             store.commit().unwrap();
             store = CHAIN.open_store(disk.clone(), KEEP_ALL);

@@ -1,7 +1,9 @@
 //! Responses and records from someone who holds every key.
 
 use bytes::Bytes;
-use cassowary_history::{ChunkContents, ChunkRequest, PayloadResponse, PeriodRecord, VerifyError};
+use cassowary_history::{
+    ChunkContents, ChunkRequest, PayloadResponse, PeriodRecord, RecordContents, VerifyError,
+};
 use cassowary_light_client::HistoryRecord;
 use cassowary_types::{Decode, Encode, LightClientUpdate};
 
@@ -45,6 +47,69 @@ fn any_changed_byte_of_a_chunk_is_rejected() {
             assert_invalid(anchor.verify_chunk(request, response.slice(..length)), "a prefix");
         }
     }
+}
+
+#[test]
+fn any_changed_byte_of_records_is_rejected() {
+    // As for chunks; three runs of rows and two checkpoints; a whole chunk with a branch.
+    let all_masks = &[1, 2, 4, 8, 16, 32, 64, 128, 255][..];
+    for (anchor_slot, index, masks) in [
+        (4, 0, all_masks),
+        (258, 1, all_masks),
+        (LAST_SLOT, 3, all_masks),
+        (LAST_SLOT, 96, all_masks),
+        (292, 1, &[1, 255]),
+        (LAST_SLOT, 5, &[1]),
+    ] {
+        let anchor = CHAIN.get_anchor(anchor_slot);
+        let request = anchor.get_chunk_request(index).unwrap();
+        let response = HOLDER.read_records_response(request).unwrap();
+        check_every_byte(&response, masks, |response| anchor.verify_records(request, response));
+        for length in 0..response.len() {
+            assert_invalid(anchor.verify_records(request, response.slice(..length)), "a prefix");
+        }
+    }
+}
+
+#[test]
+fn records_have_one_encoding() {
+    let anchor = CHAIN.get_anchor(258);
+    let request = anchor.get_chunk_request(1).unwrap();
+    let response = HOLDER.read_records_response(request).unwrap();
+    // The last field root is zero, like the one that it is compared with. The mask follows the preceding header.
+    let (mut changed, mask_offset) = (response.to_vec(), 1 + 32 + 112);
+    let mask = u32::from_le_bytes(changed[mask_offset..][..4].try_into().unwrap());
+    changed[mask_offset + 3] |= 0x80;
+    let end_offset = mask_offset + 4 + 32 * mask.count_ones() as usize;
+    changed.splice(end_offset..end_offset, [0; 32]);
+    let error = anchor.verify_records(request, changed.into()).unwrap_err();
+    assert_eq!(error, VerifyError::Invalid("an unchanged field root is repeated"));
+}
+
+#[test]
+fn any_changed_byte_of_blocks_is_rejected() {
+    let anchor = CHAIN.get_anchor(LAST_SLOT);
+    // Genesis and slashings; the middle of a group; two groups; a skipped slot.
+    for (start_slot, slot_count) in [(0, 3), (300, 1), (288, 3), (96, 1)] {
+        let request = BlocksRequest { start_slot, slot_count };
+        let commitments = HOLDER.get_block_commitments(start_slot).unwrap();
+        let response = HOLDER.read_blocks_response(request, usize::MAX).unwrap();
+        let verify = |response| anchor.verify_blocks(&commitments, request, response);
+        check_every_byte(&response, &[1, 4, 16, 64, 255], verify);
+        let other = BlocksRequest { start_slot: start_slot + 3, slot_count: slot_count + 1 };
+        assert_invalid(verify(HOLDER.read_blocks_response(other, usize::MAX).unwrap()), "others");
+    }
+    let request = BlocksRequest { start_slot: 300, slot_count: 1 };
+    let commitments = HOLDER.get_block_commitments(300).unwrap();
+    assert_invalid(anchor.verify_blocks(&commitments, request, vec![0].into()), "no block");
+}
+
+#[test]
+fn any_changed_byte_of_one_block_is_rejected() {
+    let (anchor, root) = (CHAIN.get_anchor(LAST_SLOT), HOLDER.get_block_root(300).unwrap());
+    let verify = |bytes: Bytes| anchor.verify_block(root, &Decode::from_ssz_bytes(&bytes)?);
+    check_every_byte(&HOLDER.get_block(300).unwrap().as_ssz_bytes(), &[1, 255], verify);
+    assert_invalid(verify(HOLDER.get_block(299).unwrap().as_ssz_bytes().into()), "its parent");
 }
 
 #[test]
@@ -94,6 +159,8 @@ fn omitted_blocks_are_rejected() {
         let response = HOLDER.read_chunk_response(request).unwrap();
         let contents = ChunkContents::decode(request, &response).unwrap();
         assert_eq!(contents.encode().unwrap(), response);
+        let records = HOLDER.read_records_response(request).unwrap();
+        assert_eq!(RecordContents::from_chunk(contents.clone()).encode_records(), records);
         let check_edit = |context: &str, edit: &dyn Fn(&mut ChunkContents)| {
             let mut contents = contents.clone();
             edit(&mut contents);
@@ -101,6 +168,8 @@ fn omitted_blocks_are_rejected() {
                 anchor.verify_chunk(request, contents.encode().unwrap().into()),
                 context,
             );
+            let records = RecordContents::from_chunk(contents).encode_records();
+            assert_invalid(anchor.verify_records(request, records.into()), context);
         };
         check_edit("first", &|contents| {
             contents.preceding_header = Some(contents.blocks.remove(0).message.compute_header());
@@ -119,6 +188,8 @@ fn omitted_blocks_are_rejected() {
         anchor.verify_chunk(anchor.get_chunk_request(5).unwrap(), empty_chunk),
         "another chunk",
     );
+    let records = HOLDER.read_records_response(anchor.get_chunk_request(3).unwrap()).unwrap();
+    assert_invalid(anchor.verify_records(anchor.get_chunk_request(5).unwrap(), records), "records");
 }
 
 #[test]
@@ -132,6 +203,12 @@ fn validly_signed_fork_is_rejected() {
                 anchor.verify_chunk(request, fork_reader.read_chunk_response(request).unwrap()),
                 "chunk",
             );
+            let records = fork_reader.read_records_response(request).unwrap();
+            assert_invalid(anchor.verify_records(request, records), "records");
+            let commitments = HOLDER.get_block_commitments(request.get_slots().start).unwrap();
+            let request = BlocksRequest { start_slot: request.get_slots().start, slot_count: 9 };
+            let blocks = fork_reader.read_blocks_response(request, usize::MAX).unwrap();
+            assert_invalid(anchor.verify_blocks(&commitments, request, blocks), "blocks");
         }
         let response =
             fork_reader.read_period_response(fork.get_anchor(8200).get_period_request(0).unwrap());
@@ -156,6 +233,20 @@ fn stale_block_roots_prove_nothing() {
         CHAIN.get_anchor(8200).verify_chunk(request, response).unwrap_err(),
         VerifyError::StaleRequest
     );
+    let records = HOLDER.read_records_response(ChunkRequest { index: 1, ..request }).unwrap();
+    let error = CHAIN.get_anchor(8200).verify_records(request, records).unwrap_err();
+    assert_eq!(error, VerifyError::StaleRequest);
+}
+
+#[test]
+fn records_that_start_at_a_block_are_never_accepted_from_a_peer() {
+    let anchor = CHAIN.get_anchor(700);
+    let request = anchor.get_chunk_request(2).unwrap();
+    let response = HOLDER.read_records_response(request).unwrap();
+    let contents = RecordContents::decode_records(request, &response).unwrap();
+    let response = RecordContents { preceding_header: None, ..contents }.encode_records();
+    let error = anchor.verify_records(request, response.into()).unwrap_err();
+    assert_eq!(error, VerifyError::Invalid("the preceding header is missing"));
 }
 
 #[test]

@@ -144,7 +144,8 @@ fn audit_withdraws_a_chunk_that_a_real_branch_contradicts() {
     store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
     fetch_chunk(&mut store, &HOLDER, 1).unwrap();
     store.commit().unwrap();
-    assert_eq!(audit_history(disk).unwrap().failed_count, 1);
+    // The records and the blocks of chunk 0.
+    assert_eq!(audit_history(disk).unwrap().failed_count, 2);
 }
 
 #[test]
