@@ -356,6 +356,7 @@ impl Backfill {
                 && coverage.are_blocks_complete()
                 && self.unarchived.is_none(),
             missing_chunk_count: missing[ItemKind::Records].count_items(),
+            missing_block_chunk_count: missing[ItemKind::Chunk].count_items(),
             missing_period_count: missing[ItemKind::Period].count_items(),
             missing_payload_count: missing_payloads.values().map(Vec::len).sum::<usize>() as u64,
             ..self.progress

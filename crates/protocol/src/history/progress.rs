@@ -23,6 +23,8 @@ pub struct HistoryProgress {
     pub has_source: bool,
     /// The chunks whose records are missing.
     pub missing_chunk_count: u64,
+    /// The chunks whose records are stored, and whose required blocks are not.
+    pub missing_block_chunk_count: u64,
     pub missing_period_count: u64,
     /// Counts only the payloads of verified slots.
     pub missing_payload_count: u64,

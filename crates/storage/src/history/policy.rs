@@ -30,6 +30,10 @@ impl HistoryCoverage {
             ItemKey::Blocks(index) => {
                 first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
                     || self.has_damaged_blocks(index)
+                    // A replay needs the blocks after the first stored one.
+                    || self.iter_block_parts_of(index).next().is_some_and(|first| {
+                        first.summary.end_slot < ((index + 1) * SLOTS_PER_CHUNK).min(anchor_slot + 1)
+                    })
             }
             ItemKey::Records(index) => {
                 first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)

@@ -203,7 +203,8 @@ impl Node {
             };
             assert_eq!(self.reader.get_header(slot).unwrap(), built.header, "slot {slot}");
             match self.reader.get_block(slot) {
-                Err(HistoryError::NotHeld) if !coverage.are_blocks_complete() => {}
+                Err(HistoryError::NotHeld)
+                    if slot % 256 >= coverage.get_chunk_slot_count(slot / 256).into() => {}
                 result => assert_eq!(result.unwrap(), *built.block, "slot {slot}"),
             }
             if payload_ranges.iter().any(|range| range.contains(&slot)) {

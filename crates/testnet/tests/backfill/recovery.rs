@@ -76,7 +76,7 @@ fn damaged_chunk_is_not_served_and_is_fetched_again() {
     let joiner = network.add_joiner(LAST_EPOCH);
     network.run_for(Duration::from_secs(60));
     for peer in [damaged, joiner] {
-        assert_eq!(network.nodes[&peer].service.get_progress().missing_chunk_count, 1);
+        assert_eq!(network.nodes[&peer].service.get_progress().missing_block_chunk_count, 1);
     }
     network.add_holder();
     for peer in [damaged, joiner] {
@@ -118,7 +118,7 @@ fn damage_that_nobody_reads_is_withdrawn_after_a_start_and_after_new_finality() 
         }
         network.run_for(Duration::from_secs(10));
         let progress = network.nodes[&damaged].service.get_progress();
-        assert_eq!((progress.missing_chunk_count, progress.missing_payload_count), (1, 1));
+        assert_eq!((progress.missing_block_chunk_count, progress.missing_payload_count), (1, 1));
         network.nodes[&damaged].assert_history_is_real();
         network.add_holder();
         network.run_until_complete(damaged);
@@ -168,7 +168,7 @@ fn early_estimate_includes_the_payloads_of_missing_chunks() {
     let early = network.nodes[&joiner].service.get_progress();
     let estimated_bytes =
         early.estimated_remaining_time.unwrap().as_secs_f64() * early.bytes_per_second as f64;
-    network.run_until_complete(joiner);
+    network.run_until(|network| network.nodes[&joiner].service.get_progress().is_complete);
     let total_bytes = network.nodes[&joiner].service.get_progress().downloaded_bytes;
     let ratio = estimated_bytes / (total_bytes - early.downloaded_bytes) as f64;
     assert!((0.7..1.4).contains(&ratio), "the estimate is {ratio} times the remaining bytes");

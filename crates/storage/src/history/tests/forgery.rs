@@ -76,12 +76,13 @@ fn records_have_one_encoding() {
     let anchor = CHAIN.get_anchor(258);
     let request = anchor.get_chunk_request(1).unwrap();
     let response = HOLDER.read_records_response(request).unwrap();
-    // The last field root is zero, like the one that it is compared with. The mask follows the preceding header.
+    // The mask of the first field roots follows the preceding header, and they are compared with zero.
     let (mut changed, mask_offset) = (response.to_vec(), 1 + 32 + 112);
     let mask = u32::from_le_bytes(changed[mask_offset..][..4].try_into().unwrap());
-    changed[mask_offset + 3] |= 0x80;
-    let end_offset = mask_offset + 4 + 32 * mask.count_ones() as usize;
-    changed.splice(end_offset..end_offset, [0; 32]);
+    let zero_field = mask.trailing_ones() as usize;
+    changed[mask_offset..][..4].copy_from_slice(&(mask | 1 << zero_field).to_le_bytes());
+    let root_offset = mask_offset + 4 + 32 * zero_field;
+    changed.splice(root_offset..root_offset, [0; 32]);
     let error = anchor.verify_records(request, changed.into()).unwrap_err();
     assert_eq!(error, VerifyError::Invalid("an unchanged field root is repeated"));
 }
