@@ -118,7 +118,7 @@ pub struct Availability {
     pub recent_periods: Vec<PeriodRequest>,
     /// The first and last slot of each range whose included payloads are all stored, ascending.
     pub payload_ranges: Vec<(Slot, Slot)>,
-    /// The items that the peer has just uploaded, for each of `ItemKind::HISTORY`.
+    /// The items that the peer has just uploaded, for periods, chunks and payloads.
     pub recent_uploads: Vec<Bitmap>,
 }
 

@@ -22,8 +22,8 @@ pub enum ItemKind {
 impl ItemKind {
     pub const ALL: [Self; 5] =
         [Self::StatePiece, Self::Period, Self::Records, Self::Payloads, Self::Chunk];
-    /// In the order of `Availability::recent_uploads`.
-    pub const HISTORY: [Self; 3] = [Self::Period, Self::Chunk, Self::Payloads];
+    /// What a complete history needs.
+    pub const HISTORY: [Self; 3] = [Self::Period, Self::Records, Self::Payloads];
 
     /// Returns the number of slots that one item spans.
     pub const fn get_slot_count(self) -> u64 {

@@ -93,7 +93,9 @@ pub(super) fn list_claims(
     claims[ItemKind::Payloads] =
         list_payload_claims(&availability.payload_ranges, own_slot, missing_payloads);
     let mut recent_uploads = Inventory::default();
-    let bitmaps = ItemKind::HISTORY.into_iter().zip(&availability.recent_uploads);
+    let bitmaps = [ItemKind::Period, ItemKind::Chunk, ItemKind::Payloads]
+        .into_iter()
+        .zip(&availability.recent_uploads);
     for (kind, bitmap) in bitmaps.chain([(ItemKind::Records, uploaded_records)]) {
         recent_uploads[kind] = bitmap.to_set(kind.get_item_at(own_slot).index + 1);
     }

@@ -153,7 +153,8 @@ impl Server {
         if !requests.is_empty() {
             let get_bitmap = |kind| Bitmap::new(&recent_uploads[kind]);
             let mut claims = self.availability.clone();
-            claims.availability.recent_uploads = ItemKind::HISTORY.map(get_bitmap).into();
+            claims.availability.recent_uploads =
+                [ItemKind::Period, ItemKind::Chunk, ItemKind::Payloads].map(get_bitmap).into();
             claims.uploaded_records = get_bitmap(ItemKind::Records);
             let responses =
                 [claims.as_ssz_bytes(), claims.availability.as_ssz_bytes()].map(Bytes::from);

@@ -144,7 +144,9 @@ impl HistoryChecker {
                         && matches!(
                             error.downcast_ref(),
                             Some(
-                                HistoryError::NotYetVerified | HistoryError::UnverifiedProofSlot(_)
+                                HistoryError::NotYetVerified
+                                    | HistoryError::NotHeld
+                                    | HistoryError::UnverifiedProofSlot(_)
                             )
                         ) =>
                 {
