@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::record::Observation;
 use super::{Analysis, Promise, Report};
+use crate::devnet::scenario::Role;
 
 /// Votes are due at 3 twelfths of their slot, and one that is published by this time is included.
 const TIMELY_TWELFTHS: f64 = 6.0;
@@ -18,7 +19,9 @@ pub(super) fn check_vote_times(analysis: &Analysis, report: &mut Report) {
     for record in run.records {
         if let Observation::Vote(vote) = record.observation {
             let run_slot = vote.slot.saturating_sub(scenario.history_slots);
-            times_us.entry((record.process, run_slot)).or_insert(record.time_us);
+            let index = run.plan.processes[record.process].get_key_holder_index();
+            let time_us = times_us.entry((index, run_slot)).or_insert(record.time_us);
+            *time_us = record.time_us.min(*time_us);
         }
     }
     let pauses = run.plan.list_paused_slots();
@@ -26,9 +29,8 @@ pub(super) fn check_vote_times(analysis: &Analysis, report: &mut Report) {
         |slot: &u64| !pauses.iter().any(|pause| pause.contains(&(scenario.history_slots + slot)));
     let mut all_delays_ms = Vec::new();
     let voters = run.plan.processes.iter();
-    for process in
-        voters.filter(|process| process.is_honest_node() && !process.validators.is_empty())
-    {
+    let voters = voters.filter(|process| process.is_honest_node() || process.role == Role::Signer);
+    for process in voters.filter(|process| !process.validators.is_empty()) {
         let first_vote = times_us.range((process.index, 0)..(process.index + 1, 0)).next();
         let get_delay_ms = |slot: u64| {
             let time_us = times_us.get(&(process.index, slot));

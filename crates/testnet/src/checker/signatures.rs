@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use super::record::{Observation, VoteSample};
 use super::{Analysis, Promise, Report, Run};
 
-/// All validators of a node share the bounds of its signing record, so its votes are compared as
+/// All validators of a node or signer share the bounds of its signing record, so its votes are compared as
 /// those of one validator that is in every committee.
 fn check_votes(run: &Run, report: &mut Report) {
     let mut votes_by_process: BTreeMap<usize, Vec<VoteSample>> = BTreeMap::new();
     for record in run.records {
         if let Observation::Vote(vote) = record.observation {
             report.count("votes_checked");
-            votes_by_process.entry(record.process).or_default().push(vote);
+            let index = run.plan.processes[record.process].get_key_holder_index();
+            votes_by_process.entry(index).or_default().push(vote);
         }
     }
     for (index, mut votes) in votes_by_process {

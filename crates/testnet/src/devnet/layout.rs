@@ -114,6 +114,11 @@ impl Layout {
         self.get_process_directory(process).join("log")
     }
 
+    /// Holds the token of `node` for `owner`, which is that node or its signer.
+    pub fn get_token_file(&self, owner: &ProcessPlan, node: &ProcessPlan) -> PathBuf {
+        self.get_process_directory(owner).join(format!("{}.token", node.name))
+    }
+
     pub fn get_builder_key_file(&self, process: &ProcessPlan) -> PathBuf {
         self.get_keys_directory(process).join("builder_key.json")
     }

@@ -36,6 +36,8 @@ pub struct ProcessPlan {
     pub api_port: u16,
     /// The process hosts those of these validators that are online.
     pub validators: Range<ValidatorIndex>,
+    /// The index of the signer that the node uses.
+    pub signer_index: Option<usize>,
     /// Whether another process hosts the same validators.
     pub is_byzantine: bool,
     /// The run slot at which the process starts. Zero is before the run.
@@ -64,6 +66,16 @@ impl ProcessPlan {
     /// Returns whether the process is a node or a faulty relay, whose peer id the plan derives.
     pub fn has_node_key(&self) -> bool {
         self.is_honest_node() || self.role == Role::Relay
+    }
+
+    /// Returns whether the process publishes votes, of its own keys or of its signer's.
+    pub fn has_duties(&self) -> bool {
+        !self.validators.is_empty() || self.signer_index.is_some()
+    }
+
+    /// Returns the index of the process with the keys and the signing record of this node's votes.
+    pub fn get_key_holder_index(&self) -> usize {
+        self.signer_index.unwrap_or(self.index)
     }
 
     pub fn get_api_address(&self) -> String {
@@ -109,6 +121,7 @@ impl Plan {
             );
         }
         plan.duplicate_keys()?;
+        plan.attach_signers()?;
         plan.faults = build_schedule(&plan)?;
         for (index, load) in plan.scenario.operations.iter().enumerate() {
             plan.select_operation_node(load).with_context(|| format!("operation {index}"))?;
@@ -162,6 +175,7 @@ impl Plan {
                     api_ip: parse_loopback_ip(&hosts[host_index]).unwrap_or(Ipv4Addr::LOCALHOST),
                     api_port,
                     validators: first_validator..get_boundary(assigned_stake),
+                    signer_index: None,
                     is_byzantine: !class.floods.is_empty(),
                     start_slot: first_slot + (last_slot - first_slot) * start_share,
                 });
@@ -196,6 +210,31 @@ impl Plan {
             self.processes[original].is_byzantine = true;
         }
         Ok(())
+    }
+
+    fn attach_signers(&mut self) -> anyhow::Result<()> {
+        for index in 0..self.processes.len() {
+            let process = &self.processes[index];
+            let Some(class_name) = &self.get_class(process).signer else { continue };
+            let signers = Vec::from_iter(self.processes[..index].iter().filter(|other| {
+                other.role == Role::Signer && self.get_class(other).get_name() == *class_name
+            }));
+            ensure!(
+                !signers.is_empty(),
+                "signer: no earlier class with that role is {class_name:?}"
+            );
+            self.processes[index].signer_index =
+                Some(signers[process.member_index % signers.len()].index);
+        }
+        for signer in self.processes.iter().filter(|process| process.role == Role::Signer) {
+            let has_node = self.iter_attached_nodes(signer).next().is_some();
+            ensure!(has_node, "no node uses {}; set signer in a later class", signer.name);
+        }
+        Ok(())
+    }
+
+    pub fn iter_attached_nodes(&self, signer: &ProcessPlan) -> impl Iterator<Item = &ProcessPlan> {
+        self.processes.iter().filter(|process| process.signer_index == Some(signer.index))
     }
 
     fn select_boot_nodes(&self) -> anyhow::Result<Vec<usize>> {
@@ -363,14 +402,14 @@ impl Plan {
 
     /// Returns whether the messages that `process` receives pass through a `FaultyChannel`.
     pub fn needs_event_filter(&self, process: &ProcessPlan) -> bool {
-        (self.scenario.recording.votes && !process.validators.is_empty())
+        (self.scenario.recording.votes && process.has_duties())
             || self.iter_own_faults(process, FaultKind::DropPayloads).next().is_some()
     }
 
     pub fn needs_faulty_channel(&self, process: &ProcessPlan) -> bool {
         let delays_votes = self.scenario.votes.late_share > 0.0
             || self.iter_own_faults(process, FaultKind::HoldVotes).next().is_some();
-        self.needs_event_filter(process) || (delays_votes && !process.validators.is_empty())
+        self.needs_event_filter(process) || (delays_votes && process.has_duties())
     }
 
     /// Returns whether `process` runs as `devnet-node` instead of `node`.

@@ -10,6 +10,7 @@ use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
 use cassowary_storage::{HISTORY_DIRECTORY, KeyStore};
 use cassowary_types::Checkpoint;
+use cassowary_types::hash::hash_parts;
 use clap::ValueEnum;
 
 use super::layout::Layout;
@@ -33,6 +34,10 @@ fn format_path(path: &Path) -> String {
     path.to_string_lossy().into_owned()
 }
 
+fn write_secret(path: &Path, contents: &[u8]) -> std::io::Result<()> {
+    fs::File::options().write(true).create_new(true).mode(0o600).open(path)?.write_all(contents)
+}
+
 impl Setup<'_> {
     pub fn create_directories(&self, process: &ProcessPlan) -> anyhow::Result<()> {
         let (scenario, config) = (&self.plan.scenario, self.history.get_config());
@@ -52,13 +57,15 @@ impl Setup<'_> {
             (Role::Node | Role::Hostile | Role::Relay, false) => {
                 self.history.copy_chain_directory(&data_directory)?
             }
-            (Role::Joiner | Role::Builder, _) => {}
+            (Role::Joiner | Role::Builder | Role::Signer, _) => {}
         }
         if process.has_node_key() {
-            let mut options = fs::File::options();
-            options.write(true).create_new(true).mode(0o600);
-            let mut file = options.open(keys_directory.join("node_key"))?;
-            file.write_all(&self.plan.derive_node_key(process))?;
+            write_secret(&keys_directory.join("node_key"), &self.plan.derive_node_key(process))?;
+        }
+        let own_node = process.signer_index.map(|_| process);
+        for node in self.plan.iter_attached_nodes(process).chain(own_node) {
+            let token = hash_parts(&[b"signer token", &self.plan.derive_node_key(node)]);
+            write_secret(&self.layout.get_token_file(process, node), token.to_string().as_bytes())?;
         }
         if process.role == Role::Builder {
             let earlier_processes =
@@ -68,7 +75,7 @@ impl Setup<'_> {
             let secret_key = derive_builder_secret_key(scenario.seed, builder_index);
             BuilderKey { builder_index, secret_key }
                 .save(&self.layout.get_builder_key_file(process), config)?;
-        } else if process.is_honest_node() {
+        } else if process.is_honest_node() || process.role == Role::Signer {
             let create_key =
                 |index: u32| (Some(index), derive_secret_key(scenario.seed, index.into()));
             let indices = process.validators.clone().filter(|index| self.plan.is_online(*index));
@@ -115,6 +122,7 @@ impl Setup<'_> {
             }
             Role::Node | Role::Joiner | Role::Relay => "node",
             Role::Builder => "devnet-builder",
+            Role::Signer => "signer",
             Role::Hostile if flood.is_some() => "flood-peer",
             Role::Hostile => "hostile-peer",
         };
@@ -128,10 +136,22 @@ impl Setup<'_> {
             return Ok(argv);
         }
         add("network", format_path(&self.layout.get_network_file()));
-        add("data-dir", format_path(&self.layout.get_data_directory(process)));
         let host = &self.plan.hosts[process.host_index];
         let listen_host = if parse_loopback_ip(host).is_some() { host } else { "0.0.0.0" };
         add("listen", format!("{listen_host}:{}", process.listen_port));
+        if process.role == Role::Signer {
+            add("keys-dir", format_path(&self.layout.get_keys_directory(process)));
+            add("api", process.get_api_address());
+            for node in self.plan.iter_attached_nodes(process) {
+                add("token-file", format_path(&self.layout.get_token_file(process, node)));
+            }
+            return Ok([argv, class.arguments.clone()].concat());
+        }
+        add("data-dir", format_path(&self.layout.get_data_directory(process)));
+        if let Some(signer_index) = process.signer_index {
+            add("signer", self.plan.get_address(&self.plan.processes[signer_index]));
+            add("signer-token-file", format_path(&self.layout.get_token_file(process, process)));
+        }
         for peer in self.iter_hostile_peers(process).chain(self.plan.iter_boot_nodes(process)) {
             add("peer", self.plan.get_address(peer));
         }

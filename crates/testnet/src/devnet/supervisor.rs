@@ -345,7 +345,7 @@ impl Supervisor {
                 "role": process.role,
                 "pid": member.pid,
                 "argv": member.argv,
-                "api_url": process.is_honest_node().then(|| process.get_api_url()),
+                "api_url": (process.is_honest_node() || process.role == Role::Signer).then(|| process.get_api_url()),
                 "data_dir": self.layout.get_data_directory(process),
                 "keys_dir": self.layout.get_keys_directory(process),
             })

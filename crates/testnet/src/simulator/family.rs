@@ -74,6 +74,10 @@ pub enum Family {
     Upgrade,
     /// The same under version 2, while validators join, exit and withdraw, and a second upgrade passes.
     Staking,
+    /// Three nodes share a signer, among forks, rollbacks, power losses and a hostile fourth node.
+    Signer,
+    /// One of those nodes, or the signer, fails at a time, and the missed duties are counted.
+    SignerFailover,
     /// The faults of `upgrade` or `staking`, while one host installs the schedule only after the upgrade.
     LateSchedule,
 }

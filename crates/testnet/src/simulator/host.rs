@@ -34,7 +34,7 @@ const MAX_WAKE_DELAY: Duration = Duration::from_millis(30);
 /// A paused process loses further datagrams.
 const SOCKET_BUFFER_DATAGRAMS: usize = 1024;
 const UNSYNCED_BACKUP_PERCENT: u32 = 80;
-const INJECTED_ERROR: &str = "injected write failure";
+pub const INJECTED_ERROR: &str = "injected write failure";
 
 pub struct Disks {
     pub chain: Arc<MemoryDisk>,
@@ -407,7 +407,8 @@ impl Host {
         } else {
             checker.record_start(self.index, clock, network);
             let environment = &mut Environment { driver: &mut driver, network, checker, clock };
-            let validators = self.get_validators(scenario);
+            let has_signer = scenario.find_signer().is_some_and(|it| it.hosts.contains(self.index));
+            let validators = (!has_signer).then(|| self.get_validators(scenario));
             Program::Node(
                 NodeProcess::start(
                     fixture,
@@ -554,7 +555,11 @@ impl Host {
                     .or_else(|error| process.repair_node(error, environment))?;
                 is_awake = true;
             }
-            (Input::Job(_) | Input::Submit { .. }, Program::Forger { .. }) => {}
+            (Input::Signer(event), Program::Node(process)) => {
+                process.signer_events.push_back(event);
+                is_awake = true;
+            }
+            (Input::Job(_) | Input::Submit { .. } | Input::Signer(_), Program::Forger { .. }) => {}
         }
         environment.driver.run_core(environment.network);
         wake_time.take_if(|time| is_awake && *time <= now);

@@ -22,6 +22,7 @@ mod propagation;
 mod publisher;
 mod report;
 mod scenario;
+mod signer;
 mod simulation;
 #[cfg(test)]
 mod tests;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use cassowary_links::{AccessLink, Delivery, Topology, VirtualLinks};
 use cassowary_protocol::history::Job;
+use cassowary_protocol::signer::SignerEvent;
 use cassowary_storage::DiskJob;
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::{PeerId, Topic};
@@ -15,6 +16,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use super::publisher::PublisherInput;
 use super::report::Counters;
 use super::scenario::{Fault, HostIndex, HostSet, LinkQuality, Role};
+use super::signer::SignerInput;
 
 pub type Random = Xoshiro256PlusPlus;
 
@@ -34,6 +36,7 @@ pub enum Input {
     Job(Job),
     /// The end of an fsync. A crash before it leaves the data unsynced.
     DiskJob(DiskJob),
+    Signer(SignerEvent),
     /// A builder's API call. Without `is_forwarded`, the node does not publish the message.
     Submit {
         topic: Topic,
@@ -60,6 +63,7 @@ pub enum Event {
         process_id: u64,
         input: Box<PublisherInput>,
     },
+    Signer(SignerInput),
     Fault(Fault),
     /// Each 24th of a slot, for the builder, the adversary and the checker.
     SlotTick,

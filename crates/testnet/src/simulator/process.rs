@@ -1,6 +1,6 @@
 //! One running node: the counterpart of the `node` crate's runtime and history driver.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::history::{
     HistoryService, HistoryStores, Job, JobContext, Output, SchedulerOptions,
 };
+use cassowary_protocol::signer::SignerEvent;
 use cassowary_protocol::start::{Fallback, MissingAnchor};
 use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError, StartOptions};
 use cassowary_state::{Anchor, derive_secret_key};
@@ -58,6 +59,11 @@ pub fn derive_key_entries(
     keys.map(|key| ((key.index < genesis_count).then_some(key.index), key.secret_key)).collect()
 }
 
+pub fn draw_sync_duration(network: &mut Network) -> Duration {
+    let is_slow = network.draw_percent(SLOW_SYNC_PERCENT);
+    network.draw_delay(if is_slow { MAX_SLOW_SYNC_DURATION } else { MAX_SYNC_DURATION })
+}
+
 fn count_checkpoint(anchor: &Anchor, counters: &mut Counters) {
     let slot = get_start_slot(anchor.checkpoint.epoch);
     counters.increment("checkpoint_downloads");
@@ -86,6 +92,8 @@ pub struct NodeProcess {
     pub history_reader: HistoryReader,
     /// Set while a Byzantine host lies about what it holds.
     pub false_status: Option<FalseStatus>,
+    pub signer_events: VecDeque<SignerEvent>,
+    has_signer: bool,
     fixture: &'static Fixture,
     config: NetworkConfig,
     start_time: Timestamp,
@@ -97,11 +105,12 @@ pub struct NodeProcess {
 }
 
 impl NodeProcess {
+    /// Without `validators`, the node uses the separate signer.
     pub fn start(
         fixture: &'static Fixture,
         config: &NetworkConfig,
         disks: &Disks,
-        validators: &[ValidatorIndex],
+        validators: Option<&[ValidatorIndex]>,
         checkpoint: Option<Checkpoint>,
         history_options: HistoryOptions,
         environment: &mut Environment,
@@ -112,7 +121,7 @@ impl NodeProcess {
         let store = ChainStore::open_with_payloads(disks.chain.clone(), config, payloads)?;
         let snapshots = SnapshotStore::open(disks.history.clone(), genesis_root)?;
         let history_reader = history.get_reader();
-        let keys = derive_key_entries(validators, fixture);
+        let keys = derive_key_entries(validators.unwrap_or_default(), fixture);
         let keys = KeyStore::open_on_machine(&*disks.keys, config, keys, &disks.get_machine())?;
         let (host, floor) = (environment.driver.host, keys.get_finality_floor());
         environment.checker.check_recovery(host, &store, &history_reader, &keys)?;
@@ -130,6 +139,8 @@ impl NodeProcess {
             node: None,
             history_reader,
             false_status: None,
+            signer_events: VecDeque::new(),
+            has_signer: validators.is_none(),
             fixture,
             config: config.clone(),
             start_time: environment.network.now,
@@ -170,7 +181,8 @@ impl NodeProcess {
     ) -> Result<()> {
         let (config, clock) = (self.config.clone(), environment.clock);
         let uptime = environment.network.now - self.start_time;
-        let options = StartOptions { uptime, ..StartOptions::default() };
+        let options =
+            StartOptions { uptime, has_signer: self.has_signer, ..StartOptions::default() };
         let mut node = Node::open(config, self.store.clone(), keys, options, clock)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock)?;
@@ -316,11 +328,16 @@ impl NodeProcess {
     }
 
     fn run_live_pass(&mut self, environment: &mut Environment) -> Result<()> {
-        let Self { node, join, false_status, history, has_history_input, .. } = self;
+        let Self { node, join, false_status, history, has_history_input, signer_events, .. } = self;
         if let Some(node) = node {
             let (clock, false_status) = (environment.clock, false_status.as_ref());
-            let channel =
-                &mut LiveChannel { environment, false_status, history, has_history_input };
+            let channel = &mut LiveChannel {
+                environment,
+                false_status,
+                history,
+                has_history_input,
+                signer_events,
+            };
             return node.run_step(channel, || clock);
         }
         let Environment { driver, network, .. } = environment;
@@ -345,6 +362,7 @@ struct LiveChannel<'a, 'b> {
     false_status: Option<&'a FalseStatus>,
     history: &'a mut HistoryService,
     has_history_input: &'a mut bool,
+    signer_events: &'a mut VecDeque<SignerEvent>,
 }
 
 impl Driver for LiveChannel<'_, '_> {
@@ -381,11 +399,18 @@ impl Driver for LiveChannel<'_, '_> {
         Ok(())
     }
 
+    fn take_signer_event(&mut self) -> Option<SignerEvent> {
+        self.signer_events.pop_front()
+    }
+
+    fn send_to_signer(&mut self, frame: Vec<u8>) {
+        let Environment { driver, network, .. } = self.environment;
+        super::signer::send_frame(driver.host, driver.process_id, frame, network);
+    }
+
     fn start_disk_job(&mut self, job: DiskJob) {
         let Environment { driver, network, .. } = self.environment;
-        let is_slow = network.draw_percent(SLOW_SYNC_PERCENT);
-        let max_duration = if is_slow { MAX_SLOW_SYNC_DURATION } else { MAX_SYNC_DURATION };
-        driver.schedule_input(network.draw_delay(max_duration), Input::DiskJob(job), network);
+        driver.schedule_input(draw_sync_duration(network), Input::DiskJob(job), network);
     }
 
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<()> {

@@ -7,6 +7,7 @@ use cassowary_types::{Slot, Timestamp, ValidatorIndex};
 use super::SLOT_DURATION;
 use super::fixture::{Fixture, FixtureKind};
 use super::publisher::PublisherFault;
+use super::signer::{SignerFault, SignerSetup};
 use crate::hostile::history::Behaviour;
 
 pub type HostIndex = usize;
@@ -203,6 +204,7 @@ pub enum Fault {
     Attack(Option<Attack>),
     Reveal(RevealPolicy),
     Publisher(usize, PublisherFault),
+    Signer(SignerFault),
 }
 
 #[derive(Clone, Debug)]
@@ -227,6 +229,15 @@ pub struct Scenario {
     pub faults: Vec<(Duration, Fault)>,
     /// Slots after which every fault has ended. Forgers stay hostile.
     pub fault_slot_count: Slot,
+}
+
+impl Scenario {
+    pub fn find_signer(&self) -> Option<&SignerSetup> {
+        self.faults.iter().find_map(|(_, fault)| match fault {
+            Fault::Signer(SignerFault::Create(setup)) => Some(setup),
+            _ => None,
+        })
+    }
 }
 
 impl std::fmt::Display for Scenario {

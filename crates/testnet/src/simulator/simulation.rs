@@ -18,6 +18,7 @@ use super::operator::{OPERATOR_DELAY_SLOTS, accept_suspect_hosts};
 use super::publisher::{Publisher, PublisherFault};
 use super::report::RunReport;
 use super::scenario::{Attack, Fault, HostSet, LinkQuality, Role, Scenario};
+use super::signer::{SignerFault, SignerMachine};
 use super::wallets;
 
 const TICKS_PER_SLOT: u32 = 24;
@@ -55,6 +56,7 @@ pub struct Simulation<'a> {
     hosts: Vec<Host>,
     builder: Option<Builder>,
     publishers: Vec<Publisher>,
+    signer: Option<SignerMachine>,
     adversary: Option<Adversary>,
     /// The first slot without a fault.
     recovery_slot: Slot,
@@ -98,6 +100,7 @@ impl<'a> Simulation<'a> {
             recovery_slot,
             timeout_start_slot: recovery_slot,
             publishers: Vec::new(),
+            signer: None,
         })
     }
 
@@ -153,6 +156,11 @@ impl<'a> Simulation<'a> {
                 }
                 Event::Publisher { index, process_id, input } => self.publishers[index]
                     .handle_input(process_id, *input, &mut self.hosts, &mut self.world)?,
+                Event::Signer(input) => self
+                    .signer
+                    .as_mut()
+                    .context("no signer")?
+                    .handle_input(input, &mut self.world)?,
                 Event::Fault(fault) => self.apply_fault(fault)?,
                 Event::SlotTick => {
                     if self.handle_tick()? {
@@ -233,6 +241,12 @@ impl<'a> Simulation<'a> {
                 }
                 self.publishers[index].apply_fault(fault, world)?;
             }
+            Fault::Signer(fault) => {
+                if let SignerFault::Create(setup) = &fault {
+                    self.signer = Some(SignerMachine::new(setup.clone(), world)?);
+                }
+                self.signer.as_mut().context("no signer")?.apply_fault(fault, world)?;
+            }
             Fault::Reveal(policy) => {
                 self.builder.iter_mut().for_each(|builder| builder.policy = policy)
             }
@@ -287,6 +301,9 @@ impl<'a> Simulation<'a> {
                 publisher.check_publication(false, &self.world)?;
             }
         }
+        if let Some(signer) = &mut self.signer {
+            signer.handle_tick(&mut self.hosts, &mut self.world)?;
+        }
         wallets::handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
         if let Some(adversary) = &mut self.adversary {
             adversary.handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
@@ -322,6 +339,16 @@ impl<'a> Simulation<'a> {
         }
         self.hosts.iter_mut().for_each(Host::cancel_crashes);
         let result = self.check_recovery();
+        if let Some(signer) = &mut self.signer {
+            signer.cancel_crash();
+            if slot == self.recovery_slot + OPERATOR_DELAY_SLOTS
+                && get_start_slot(self.world.checker.finality.get_highest().epoch)
+                    < self.recovery_slot
+                && signer.accept_fenced_keys(&mut self.world.network)?
+            {
+                self.timeout_start_slot = slot;
+            }
+        }
         if slot == self.recovery_slot + OPERATOR_DELAY_SLOTS
             && accept_suspect_hosts(&self.hosts, &mut self.world, self.recovery_slot)?
         {
@@ -367,10 +394,14 @@ impl<'a> Simulation<'a> {
                 "the history of host {index} is incomplete"
             );
         }
+        self.signer.iter().try_for_each(|signer| signer.check_recovery(self.recovery_slot))?;
         self.publishers.iter().try_for_each(Publisher::check_recovery)
     }
 
     fn check_final_chain(&mut self) -> Result<()> {
+        if let Some(signer) = &self.signer {
+            signer.check_final_chain(self.recovery_slot, &mut self.world)?;
+        }
         wallets::check_blocks(self.recovery_slot, &mut self.world)?;
         let World { fixture, scenario, network, checker } = &mut self.world;
         let (ledger, signatures) = (&checker.ledger, &checker.signatures);

@@ -23,6 +23,8 @@ pub enum Role {
     Hostile,
     /// Follows the chain like a node, but withholds or changes what it should forward.
     Relay,
+    /// Has the keys of its stake, and signs for the nodes whose class names it.
+    Signer,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub struct NodeClass {
     pub stake_exponent: f64,
     /// An earlier class whose keys the members also run, which makes those validators Byzantine.
     pub duplicates_keys_of: Option<String>,
+    /// An earlier class with the role signer. The members use its members, in rotation.
+    pub signer: Option<String>,
     /// Whether a builder bids the maximum value and never reveals.
     pub withholds_all_payloads: bool,
     /// A builder with these bids the maximum value, and applies the next one in every third slot.
@@ -90,6 +94,7 @@ impl NodeClass {
             stake: 0.0,
             stake_exponent: 0.8,
             duplicates_keys_of: None,
+            signer: None,
             withholds_all_payloads: false,
             builder_behaviours: Vec::new(),
             has_history: true,
@@ -159,8 +164,18 @@ impl NodeClass {
             "floods needs the role hostile and a stake"
         );
         ensure!(
-            self.stake == 0.0 || self.role == Role::Node || !self.floods.is_empty(),
-            "only the role node, or a class with floods, can have stake"
+            self.stake == 0.0
+                || matches!(self.role, Role::Node | Role::Signer)
+                || !self.floods.is_empty(),
+            "only the roles node and signer, or a class with floods, can have stake"
+        );
+        ensure!(self.role != Role::Signer || self.stake > 0.0, "the role signer needs a stake");
+        ensure!(
+            self.signer.is_none()
+                || (self.role == Role::Node
+                    && self.stake == 0.0
+                    && self.duplicates_keys_of.is_none()),
+            "signer needs the role node, and neither stake nor duplicates_keys_of"
         );
         ensure!(
             self.duplicates_keys_of.is_none() || (self.role == Role::Node && self.stake == 0.0),

@@ -97,6 +97,8 @@ struct Wait {
 pub struct EvidenceModel {
     /// By host.
     validators: Vec<Vec<ValidatorIndex>>,
+    /// The hosts of a separate signer. The first has its `validators`, for which each of them can speak.
+    attached_hosts: HostSet,
     /// By host: that of its running node. A Byzantine host may sign for any chain, so has none.
     progress: Vec<Option<Progress>>,
     waits: Vec<Option<Wait>>,
@@ -112,8 +114,15 @@ impl EvidenceModel {
             Role::Byzantine(validators) => validators.clone(),
             role => role.get_validators().to_vec(),
         });
+        let (mut validators, signer) = (Vec::from_iter(validators), scenario.find_signer());
+        if let Some((signer, host)) =
+            signer.and_then(|it| Some((it, it.hosts.iter_hosts().next()?)))
+        {
+            validators[host] = signer.validators.clone();
+        }
         Self {
-            validators: validators.collect(),
+            validators,
+            attached_hosts: signer.map_or(HostSet::default(), |signer| signer.hosts),
             progress: vec![None; scenario.roles.len()],
             waits: scenario.roles.iter().map(|_| None).collect(),
             slot_voters: vec![None; scenario.roles.len()],
@@ -210,7 +219,13 @@ impl EvidenceModel {
         host: HostIndex,
         state: &BeaconState,
     ) -> Result<Option<(StartKind, Progress)>> {
-        let Some(wait) = self.waits[host].take() else { return Ok(None) };
+        let Some(mut wait) = self.waits[host].take() else { return Ok(None) };
+        let attached_signers = self.attached_hosts.iter_hosts().filter_map(|it| wait.signers[it]);
+        let shared_signer = attached_signers.reduce(|left, right| Signer {
+            min_progress: left.min_progress.min_fields(right.min_progress),
+            receivers: left.receivers | right.receivers,
+        });
+        self.attached_hosts.iter_hosts().for_each(|it| wait.signers[it] = shared_signer);
         let get_stake = |host: HostIndex| -> Gwei {
             let validators = self.validators[host].iter();
             let validators = validators.filter_map(|index| state.get_validator((*index).into()));

@@ -2,6 +2,7 @@
 
 mod publishing;
 mod recovery;
+mod signer;
 
 use std::time::Duration;
 
@@ -200,6 +201,8 @@ impl Generator {
             Family::Mixed => self.add_mixed_faults(),
             Family::Baseline | Family::Upgrade | Family::Staking | Family::LateSchedule => {}
             Family::Publishing => self.add_publishers(),
+            Family::Signer => self.add_signer_faults(),
+            Family::SignerFailover => self.add_signer_failovers(),
             Family::HostileSeals => self.add_interval(
                 whole_run,
                 Fault::Reveal(RevealPolicy::HostileSeals),
