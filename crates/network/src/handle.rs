@@ -29,9 +29,9 @@ pub struct Channel {
 
 /// Both channels receive every peer event. A response returns to the channel that sent the request.
 pub struct NetworkChannels {
-    /// Receives gossip and `Service::Chain` requests.
+    /// Receives gossip, and the requests of `Service::Chain` and `Service::Challenge`.
     pub live: Channel,
-    /// Receives the requests of every service but `Service::Chain`.
+    /// Receives the requests of every other service.
     pub history: Channel,
 }
 

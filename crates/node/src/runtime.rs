@@ -292,6 +292,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         let clock = environment.clock.clone();
         let start_options = StartOptions {
             uptime: start_time.elapsed(),
+            nonce_seed: cassowary_types::Root::new(rand::random()),
             is_evidence_waived: options.is_evidence_waived,
             has_signer: options.signer.is_some(),
             trusted_epoch: read_trusted_epoch(&options, read_epoch()),

@@ -35,7 +35,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for slot in 2..6 {
         let (now, finalized) = (config.get_slot_start(slot), config.get_genesis_checkpoint());
         node.poll(now)?;
-        let data = PresenceData { slot, head_slot: 0, head_root: finalized.root, finalized };
+        let data =
+            PresenceData { slot, head_root: finalized.root, finalized, ..Default::default() };
         let signing_root = data.compute_signing_root(node.get_chain());
         let encode_presence = |validators: Range<usize>| {
             let secret_keys = &builder.get_secret_keys()[validators.clone()];

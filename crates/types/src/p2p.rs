@@ -95,6 +95,8 @@ pub enum Service {
     History,
     /// The history service's requests for checkpoint states, whose responses pass those of `History`.
     Checkpoint,
+    /// The exchange of nonces for starting nodes, served by the chain state machine.
+    Challenge,
 }
 
 pub const MAX_REQUEST_BYTES: usize = 64 * 1024;

@@ -304,6 +304,7 @@ impl Forger {
     fn draw_presence(&self, input: &mut Input, slot: Slot) -> (Topic, Vec<u8>) {
         let branch = self.draw_branch(input);
         let data = PresenceData {
+            challenge_root: Root::ZERO,
             slot: input.vary(slot),
             head_slot: input.vary(branch.get_state().get_slot()),
             head_root: self.vary_root(input, branch.get_head_root()),

@@ -15,11 +15,12 @@ use crate::peers::Observation;
 use crate::quic::{ConnectionId, Queue, Record, Request};
 
 /// Indexed by the `Record::kind` of a request: its service, which channel answers, and in which queue.
-const SERVICES: [(Service, ChannelId, Queue); 4] = [
+const SERVICES: [(Service, ChannelId, Queue); 5] = [
     (Service::Chain, ChannelId::Live, Queue::Repair),
     (Service::FinalizedBlocks, ChannelId::History, Queue::FinalizedBlocks),
     (Service::History, ChannelId::History, Queue::History),
     (Service::Checkpoint, ChannelId::History, Queue::FinalizedBlocks),
+    (Service::Challenge, ChannelId::Live, Queue::Repair),
 ];
 /// Indexed by the `Record::kind` of a response.
 const STATUSES: [Result<(), Refusal>; 5] = [
@@ -180,6 +181,7 @@ impl NetworkCore {
         result: Result<Bytes, RequestError>,
     ) {
         let (outcome, observation) = match &result {
+            Ok(body) if body.is_empty() => ("ok", None),
             Ok(body) => ("ok", Some(Observation::Transfer { byte_count: body.len() })),
             Err(RequestError::Refused(_)) => ("refused", None),
             Err(RequestError::Disconnected) => ("disconnected", None),

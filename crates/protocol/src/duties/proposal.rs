@@ -76,6 +76,7 @@ pub fn build_block(
     let mut body = BeaconBlockBody {
         signed_execution_payload_bid: inputs.own_bid,
         randao_reveal: inputs.randao_reveal,
+        graffiti: pools.presence.own_digest,
         ..Default::default()
     };
     body.sync_aggregate.sync_committee_signature = config.signature_scheme.get_empty_signature();

@@ -228,6 +228,8 @@ impl Node {
         self.detect_time_jump(now);
         self.rules.advance_epoch(&self.importer.chain, now, &mut self.commands);
         self.importer.import_staged(&mut self.commands)?;
+        let event = self.readiness.route_event(event, &self.importer.chain, &mut self.commands);
+        let Some(event) = event else { return Ok(()) };
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
             NetworkEvent::PeerConnected(peer) => {

@@ -26,6 +26,15 @@ fn sum_stake(chain: &Chain, validators: impl Iterator<Item = usize>) -> Gwei {
     known_validators.map(|index| state.get_vote_weight(index)).sum()
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteUse {
+    /// Only the PTC is a sample. Unlike a committee, it never signs a slot that has ended.
+    PtcSample,
+    Samples,
+    /// The committees' voters also become signers.
+    SamplesAndSigners,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct SlotTally {
     signer_count: usize,
@@ -68,22 +77,24 @@ impl Evidence {
     }
 
     /// Counts the pooled votes of `slots` whose slot and block `is_counted` selects, and forgets the samples of
-    /// other slots. With `adds_signers`, the committee's voters become signers.
+    /// other slots.
     pub fn count_votes(
         &mut self,
         chain: &mut Chain,
         pools: &Pools,
         slots: RangeInclusive<Slot>,
-        adds_signers: bool,
+        vote_use: VoteUse,
         is_counted: impl Fn(&Chain, Slot, Root) -> bool,
     ) {
         self.update_weights(chain);
         self.slots.retain(|slot, _| slots.contains(slot));
         for slot in slots {
-            let signers = pools.collect_signers(slot, |root| is_counted(chain, slot, root));
+            let signers = pools.collect_signers(slot, vote_use != VoteUse::PtcSample, |root| {
+                is_counted(chain, slot, root)
+            });
             let known_count = self.slots.get(&slot).map_or(0, |tally| tally.signer_count);
             if signers.count_signers() > known_count {
-                let tally = self.tally_slot(chain, slot, &signers, adds_signers);
+                let tally = self.tally_slot(chain, slot, &signers, vote_use);
                 self.slots.insert(slot, tally);
             }
         }
@@ -94,7 +105,7 @@ impl Evidence {
         chain: &mut Chain,
         slot: Slot,
         signers: &SlotSigners,
-        adds_signers: bool,
+        vote_use: VoteUse,
     ) -> SlotTally {
         let total_stake = self.stake.total;
         let scale_to_total = |part: u64, whole: u64| {
@@ -118,7 +129,7 @@ impl Evidence {
                 let whole = member_stake.max(total_stake / SLOTS_PER_EPOCH);
                 tally.sampled_stake = tally.sampled_stake.max(scale_to_total(stake, whole));
             }
-            if adds_signers {
+            if vote_use == VoteUse::SamplesAndSigners {
                 self.add_signers(chain, &PositionSet::from_positions(voters()));
             }
         }

@@ -6,7 +6,7 @@ use cassowary_storage::{KeyState, SlashingProtection, ValidatorKey};
 use cassowary_types::{Epoch, PositionSet, Root, Slot, get_epoch};
 
 use super::StakeShare;
-use super::evidence::{Evidence, is_evidence};
+use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::limits::get_first_recent_slot;
 use crate::chain::Chain;
 use crate::votes::{Pools, PresenceData};
@@ -102,7 +102,7 @@ impl Quorum {
             chain,
             pools,
             first_slot..=clock_slot,
-            true,
+            VoteUse::SamplesAndSigners,
             |chain, slot, root| {
                 let is_counted = is_evidence(chain, self.start_slot, slot, root);
                 if is_counted {

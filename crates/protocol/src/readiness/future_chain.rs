@@ -8,7 +8,6 @@ use cassowary_types::{
     Decode, Domain, Root, SignedBeaconBlock, Slot, Timestamp, TreeHash, iter_set_bits,
 };
 
-use super::limits::MAX_UNPROVEN_LAG_SLOTS;
 use crate::chain::Chain;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,8 +23,8 @@ pub enum BlockTiming {
 pub struct FutureChain {
     /// The highest slot of a block that a majority of the sync committee has signed.
     pub(super) proven_slot: Slot,
-    /// The slots by which a block with only a validator's signature was ahead of the clock.
-    pub(super) unproven_lag_slots: Slot,
+    /// Whether a block with a validator's signature was of a later slot than the clock's.
+    pub(super) has_early_block: bool,
     /// Of the last block that was early or timely.
     pub(super) timing: Option<BlockTiming>,
     /// The highest slot of an imported block's parent that a majority has signed, however late it arrived.
@@ -37,10 +36,7 @@ impl FutureChain {
     /// It costs one signature verification at most.
     pub fn record_blocks(&mut self, chain: &Chain, blocks: &[impl AsRef<[u8]>], now: Timestamp) {
         let last_slot = decode_newest_first(blocks).next().map_or(0, |block| block.message.slot);
-        let lag_slots = last_slot.saturating_sub(chain.get_config().get_slot_at(now));
-        self.unproven_lag_slots =
-            self.unproven_lag_slots.max(lag_slots.min(MAX_UNPROVEN_LAG_SLOTS));
-
+        self.has_early_block |= last_slot > chain.get_config().get_slot_at(now);
         if let Some((slot, _)) = find_majority_block(chain, blocks) {
             self.proven_slot = self.proven_slot.max(slot);
             if slot > chain.get_config().get_slot_at(now) {

@@ -11,20 +11,37 @@ pub const MIN_SAMPLE_SIZE: usize = 512;
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
 /// The most slots by which the clock of a lost signature was ahead of the node's.
 pub const MAX_CLOCK_LEAD_SLOTS: Slot = 2;
-/// A data directory whose head is further behind the recorded one was restored or lost.
+/// A data directory that lacks more of the last reported chain was restored or lost.
 pub const MAX_UNSYNCED_SLOTS: Slot = 8;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
-/// The multiple of the search duration for which a head or finality that the node lacks is awaited.
-pub const MISSING_HEAD_SEARCH_FACTOR: u32 = 8;
+
+/// The ticks for which a waiting node makes its peers exchange digests. Each hop takes at least one.
+pub const MAX_CHALLENGE_TICK_COUNT: u8 = 16;
+/// The node's own digests. It exceeds the ticks in a nonce's lifetime.
+pub const MAX_DIGEST_COUNT: usize = 128;
+/// The newest heads and nominated digests whose receipts a node forwards.
+pub const MAX_CHALLENGE_SUBJECT_COUNT: usize = 32;
+pub const MAX_RECEIPTS_PER_MESSAGE: usize = 4;
+pub const MAX_HELD_RECEIPTS_PER_PEER: usize = 8;
+/// The hashes of a receipt. A hop adds five on a node with 31 peers.
+pub const MAX_RECEIPT_PATH_LENGTH: usize = 128;
+/// A receipt with this many more hashes must have a nonce that is one tick newer to replace another.
+pub const HASHES_PER_TICK: u32 = 5;
 
 /// Dialling, fetching and verifying take a time that does not shrink with the slot.
 pub const MIN_SEARCH_DURATION: Duration = Duration::from_secs(1);
+const MIN_CHALLENGE_TICK_DURATION: Duration = Duration::from_millis(50);
 const MIN_STALL: Duration = Duration::from_secs(5);
 
 /// Returns how long peers get to advance the head of a node that has no majority votes.
 pub fn get_search_duration(config: &NetworkConfig) -> Duration {
     (2 * config.get_slot_duration()).max(MIN_SEARCH_DURATION)
+}
+
+/// Returns the shortest time between two digests of a node.
+pub fn get_challenge_tick_duration(config: &NetworkConfig) -> Duration {
+    (config.get_slot_duration() / 12).max(MIN_CHALLENGE_TICK_DURATION)
 }
 
 /// A driver polls at least once a slot. After a longer gap than this between two calls, the process

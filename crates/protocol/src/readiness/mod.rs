@@ -4,6 +4,7 @@
 //! clock jump, a node therefore waits for an *answer*: new signatures of a majority of the stake. Unless a
 //! marker shows that a record is current, the answer's slot then yields that record's *fence*.
 
+pub mod challenge;
 mod clock_drift;
 mod evidence;
 mod fence;
@@ -19,10 +20,11 @@ use std::time::Duration;
 use cassowary_storage::{
     KeyStore, LastCurrent, NodeRecord, ReportFence, SlashingProtection, StorageError,
 };
-use cassowary_types::{PayloadStatus, Slot, Timestamp, get_start_slot};
+use cassowary_types::{PayloadStatus, Root, Slot, Timestamp, get_start_slot};
 
+use self::challenge::ChallengeRelay;
 use self::clock_drift::ClockDrift;
-use self::evidence::{Evidence, is_evidence};
+use self::evidence::{Evidence, VoteUse, is_evidence};
 use self::fence::{Quorum, get_max_finalized_epoch, predict_finalized_epoch};
 pub(crate) use self::fence::{awaits_quorum, get_head_justified_epoch, get_source_epoch};
 use self::future_chain::find_stored_majority_slot;
@@ -30,7 +32,8 @@ pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 pub(crate) use self::restart::Clocks;
-use self::wait::Wait;
+use self::restart::find_base_root;
+use self::wait::{Wait, WaitInputs};
 use crate::chain::Chain;
 use crate::duties::{FenceEvidence, SigningPermit};
 use crate::import::Importer;
@@ -40,14 +43,16 @@ use crate::sync::Sync;
 pub struct StartOptions {
     /// How long the process has been running, on a monotonic clock.
     pub uptime: Duration,
+    /// Secret, and drawn at random for each process.
+    pub nonce_seed: Root,
     /// Takes the local clock for the answer, which restarts a network that has lost half of its stake for
     /// good. It is off because that stake may still run elsewhere, and the clock may be slow. The fence stays.
     /// See `journal/recovery.md`.
     pub is_evidence_waived: bool,
+    /// Whether a separate signer takes its fence from this node's answer, which must then prove the time.
+    pub has_signer: bool,
     /// The trust period counts from this epoch, unless the finalized checkpoint or the floor is newer.
     pub trusted_epoch: cassowary_types::Epoch,
-    /// Whether a separate signer has the node's validator keys.
-    pub has_signer: bool,
 }
 
 #[derive(Debug)]
@@ -81,6 +86,7 @@ pub(crate) struct ReadinessMachine {
     /// The highest slot that the node's records, or a majority's signatures, show to have begun.
     proven_slot: Slot,
     clock_drift: ClockDrift,
+    relay: ChallengeRelay,
     /// At the last call of any kind.
     clocks: Clocks,
 }
@@ -114,7 +120,7 @@ fn begin_wait(
         .and_then(|last| clocks.find_quick_start_slot(chain.get_config(), last));
     let first_slot = quick_slot.unwrap_or(clock_slot).max(proven_slot);
     let start_slot = chain.get_head().slot.clamp(first_slot, first_slot + MAX_UNPROVEN_LAG_SLOTS);
-    Wait::new(chain, last_current, start_slot, quick_slot.is_some(), clocks.system_time)
+    Wait::new(chain, last_current, start_slot, quick_slot.is_some(), clocks)
 }
 
 impl ReadinessMachine {
@@ -153,6 +159,7 @@ impl ReadinessMachine {
             readiness: Readiness::default(),
             proven_slot,
             clock_drift: ClockDrift::default(),
+            relay: ChallengeRelay::new(chain.get_config(), options.nonce_seed),
             clocks,
         };
         (machine, keys)
@@ -170,7 +177,7 @@ impl ReadinessMachine {
 
     /// Returns whether the node must fetch no votes, because only those from gossip can be its answer.
     pub fn needs_live_votes(&self) -> bool {
-        matches!(&self.phase, Phase::Waiting(wait) if wait.needs_live_votes)
+        matches!(&self.phase, Phase::Waiting(wait) if wait.needs_live_votes())
     }
 
     pub fn may_report(&self) -> bool {
@@ -187,6 +194,7 @@ impl ReadinessMachine {
             (self.readiness, self.clock_drift) = Default::default();
         }
         let wait = begin_wait(chain, (&self.record, keys), self.clocks, self.proven_slot);
+        self.relay.discard_nonces(self.clocks.system_time);
         (self.phase, self.is_launch) = (Phase::Waiting(wait.into()), false);
     }
 
@@ -227,24 +235,28 @@ impl ReadinessMachine {
         let is_wait_outdated =
             !matches!(&self.phase, Phase::Waiting(wait) if wait.start_slot >= self.proven_slot);
         // One validator's block shows that a network is not new, and so that the clock is wrong.
-        let is_past_launch = self.clocks.system_time < chain.get_config().get_slot_start(0)
-            && future_chain.unproven_lag_slots > 0
-            && self.has_answer();
+        let is_before_genesis = self.clocks.system_time < chain.get_config().get_slot_start(0);
+        let is_past_launch = future_chain.has_early_block
+            && if self.has_answer() { is_before_genesis } else { self.is_launch };
         if (is_clock_behind && is_wait_outdated) || is_past_launch {
             self.restart_wait(chain, keys);
         }
+        self.add_subjects(importer)?;
         if let Phase::Waiting(wait) = &mut self.phase {
             let Importer { chain, pools, .. } = importer;
-            let is_current = self.record.is_current() && (keys.is_empty() || keys.is_current());
-            wait.needs_live_votes = !is_current && !self.is_new_node;
-            wait.assume_clock_lag(future_chain.unproven_lag_slots);
-            wait.record_claims(sync, clock_slot + get_max_claimed_lag_slots(chain.get_config()));
-            let (floor, now) = (self.record.get_finality_floor(), self.clocks.system_time);
+            let inputs = WaitInputs {
+                keys,
+                relay: &self.relay,
+                clocks: self.clocks,
+                floor: self.record.get_finality_floor(),
+                is_record_current: self.record.is_current(),
+                is_new_node: self.is_new_node,
+                is_evidence_waived: self.is_evidence_waived,
+            };
             // Without a record of every key, only evidence tells a launch from a wiped node on a slow clock.
             let is_new_network = self.is_launch && keys.has_record_of_all_keys();
-            let mut reason = (!is_new_network)
-                .then(|| wait.find_reason(chain, pools, keys, floor, self.is_evidence_waived, now))
-                .flatten();
+            let mut reason =
+                (!is_new_network).then(|| wait.find_reason(chain, pools, sync, &inputs)).flatten();
             // On a slow clock, evidence never arrives while each new block moves the start slot.
             let has_lag_proof = self.clock_drift.has_new_lag_proof(clock_slot);
             if is_clock_behind || (reason == Some(WaitReason::Evidence) && has_lag_proof) {
@@ -257,8 +269,9 @@ impl ReadinessMachine {
                 self.set_readiness(Readiness::Waiting { reason, stake });
                 return Ok(None);
             }
-            let slots = (wait.start_slot, wait.get_last_lost_slot());
-            self.phase = Phase::Answered(self.record_answer(chain, slots)?.into());
+            let (slots, has_lost_data) =
+                (wait.get_slots(self.is_launch), wait.has_lost_data(chain));
+            self.phase = Phase::Answered(self.record_answer(chain, slots, has_lost_data)?.into());
             if let Readiness::Waiting { stake: shown_stake, .. } = &mut self.readiness {
                 *shown_stake = stake;
             }
@@ -266,19 +279,21 @@ impl ReadinessMachine {
         self.update_answered_phase(importer, keys, sync)
     }
 
-    /// Records the fence of the node's reports unless its record is current, after a wait since `start_slot`.
+    /// Records the fence of the node's reports unless both directories are current, after a wait since `start_slot`.
     fn record_answer(
         &mut self,
         chain: &Chain,
         (start_slot, last_lost_slot): (Slot, Slot),
+        has_lost_data: bool,
     ) -> Result<Answered, StorageError> {
         let (config, head) = (chain.get_config(), chain.get_head());
         let last_lost_slot = Some(last_lost_slot).filter(|_| !self.is_launch || start_slot > 0);
         let last_current = self.record.get_last_current();
-        let has_clock_jumped = last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
-        let last_current = last_current.filter(|_| self.record.is_current() && !has_clock_jumped);
+        let needs_fence =
+            has_lost_data || last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
+        let last_current = last_current.filter(|_| self.record.is_current() && !needs_fence);
         let has_reported = self.record.get_finality_floor().is_some();
-        if !self.record.is_current() || has_clock_jumped {
+        if !self.record.is_current() || needs_fence {
             let slot = last_lost_slot.filter(|_| !self.is_new_node).unwrap_or(0);
             let finalized_epoch = get_max_finalized_epoch(slot);
             self.record.commit_fence(ReportFence { head_slot: slot, finalized_epoch })?;
@@ -298,7 +313,7 @@ impl ReadinessMachine {
         Ok(Answered {
             permit: SigningPermit {
                 last_lost_slot,
-                needs_fence: has_clock_jumped,
+                needs_fence,
                 first_missed_slot: last_current.map(|last| last.slot),
                 answer_slot: self.get_clock_slot(chain),
             },
@@ -357,7 +372,7 @@ impl ReadinessMachine {
             (None, Readiness::Waiting { .. }) => self.set_readiness(Readiness::Current),
             (None, _) => {}
         }
-        // The old clocks in the marker are what makes a later start repeat the fence of a jump.
+        // The old clocks and head in the marker are what makes a later start repeat that fence.
         let are_keys_fenced =
             keys.is_empty() || Some(keys.get_first_unfenced_slot()) > permit.last_lost_slot;
         if !permit.needs_fence || are_keys_fenced {
@@ -374,12 +389,13 @@ impl ReadinessMachine {
         is_new_slot: bool,
     ) -> Result<(), StorageError> {
         let mut value = self.clocks.build_last_current(chain.get_config(), chain.get_head());
+        value.base_root = find_base_root(chain);
         let last = self.record.get_last_current();
         // Only a marker that had matched before the answer names a head that the node has reported.
-        if let Some(LastCurrent { head_slot, head_root, .. }) =
+        if let Some(LastCurrent { head_slot, head_root, base_root, .. }) =
             last.filter(|_| !self.may_report() && permit.first_missed_slot.is_some())
         {
-            value = LastCurrent { head_slot, head_root, ..value };
+            value = LastCurrent { head_slot, head_root, base_root, ..value };
         }
         if is_new_slot || last.is_none_or(|last| last.head_root != value.head_root) {
             self.record.set_last_current(value)?;
@@ -421,7 +437,13 @@ impl ReadinessMachine {
         let first_slot = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS);
         let is_counted = |chain: &Chain, slot, root| is_evidence(chain, 0, slot, root);
         let slots = first_slot..=clock_slot;
-        recent_votes.count_votes(&mut importer.chain, &importer.pools, slots, false, is_counted);
+        recent_votes.count_votes(
+            &mut importer.chain,
+            &importer.pools,
+            slots,
+            VoteUse::Samples,
+            is_counted,
+        );
         let stake = recent_votes.estimate_voting_share();
         let is_isolated =
             stake.seen < stake.total / 4 && clock_slot >= permit.answer_slot + ISOLATION_SLOTS;
@@ -446,10 +468,16 @@ impl ReadinessMachine {
         }
     }
 
-    /// Returns when `update_phase` can have a new result without a message or a new slot.
+    /// Returns when `update_phase` can have a new result, or the relay has work, without a message or a new slot.
     pub fn get_next_deadline(&self, chain: &Chain) -> Option<Timestamp> {
-        let Phase::Waiting(wait) = &self.phase else { return None };
-        wait.get_search_end(chain).filter(|time| *time > self.clocks.system_time)
+        let Clocks { system_time, boot_time } = self.clocks;
+        let search_end = match &self.phase {
+            Phase::Waiting(wait) => wait.get_search_end(chain).filter(|time| *time > system_time),
+            Phase::Answered(_) => None,
+        };
+        let tick_time = self.relay.get_next_tick_time();
+        let tick_time = tick_time.map(|time| system_time + time.saturating_sub(boot_time));
+        search_end.into_iter().chain(tick_time).min()
     }
 }
 

@@ -11,6 +11,9 @@ use crate::chain::Chain;
 use crate::import::{Context, Importer};
 use crate::votes::{Pools, PresenceData, PresenceMessage};
 
+/// A nomination leaves half a slot each for the nonces to arrive, and for itself to spread.
+const NOMINATION_TWELFTHS: u32 = 6;
+
 impl Answered {
     /// Ignores presence beside majority votes on a chain that passes every fence, where no node needs it.
     pub(super) fn set_presence_window(&self, chain: &Chain, pools: &mut Pools, clock_slot: Slot) {
@@ -25,11 +28,12 @@ impl Answered {
 impl ReadinessMachine {
     /// Asks for presence while the node awaits an answer or a quorum, and answers the request of this slot.
     pub fn exchange_presence(
-        &self,
+        &mut self,
         importer: &mut Importer,
         keys: &SlashingProtection,
         context: &mut Context,
     ) {
+        let own_digest = self.exchange_digests(context.commands);
         let (chain, pool) = (&mut importer.chain, &mut importer.pools.presence);
         let (slot, mut messages) = (chain.get_config().get_slot_at(context.now), Vec::new());
         if (!self.has_answer() || awaits_quorum(keys)) && pool.add_request(slot) {
@@ -38,12 +42,28 @@ impl ReadinessMachine {
         if pool.is_signature_due() {
             let (head, floor) = (chain.get_head(), self.record.get_finality_floor());
             let finalized = chain.get_finalized().max(floor.unwrap_or_default());
-            let mut data =
-                PresenceData { slot, head_slot: head.slot, head_root: head.root, finalized };
+            let challenge_root = pool.nominations.find_winner(chain.get_config(), slot);
+            let mut data = PresenceData {
+                slot,
+                head_slot: head.slot,
+                head_root: head.root,
+                finalized,
+                challenge_root: challenge_root.unwrap_or_default(),
+            };
             let (counted_keys, suspect_keys) = partition_keys(chain, keys);
             messages.extend(pool.sign_presence(chain, &counted_keys, data, context.now));
             data.mark_suspect();
             messages.extend(pool.sign_presence(chain, &suspect_keys, data, context.now));
+        }
+        pool.own_digest = own_digest;
+        if !own_digest.is_zero()
+            && pool.is_requested()
+            && context.now >= chain.get_config().get_slot_time(slot, NOMINATION_TWELFTHS)
+            && let Some(nomination) =
+                pool.nominations.sign_nomination(chain, keys.get_keys(), (slot, own_digest))
+        {
+            let bytes = PresenceMessage::Nomination(nomination).to_gossip_bytes();
+            messages.push((Topic::Aggregate, bytes));
         }
         for (topic, bytes) in messages {
             context.commands.push(NetworkCommand::Publish { topic, body: bytes.into() });

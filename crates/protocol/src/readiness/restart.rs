@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cassowary_storage::LastCurrent;
-use cassowary_types::{Head, NetworkConfig, Slot, Timestamp};
+use cassowary_types::{Head, NetworkConfig, Root, Slot, Timestamp, get_start_slot};
 
 use super::limits::{MAX_UNSYNCED_SLOTS, get_max_call_gap, get_recent_slot_count};
 use crate::chain::Chain;
@@ -30,6 +30,7 @@ impl Clocks {
             boot_time_ns: self.boot_time.as_nanos() as u64,
             head_slot: head.slot,
             head_root: head.root,
+            base_root: head.root,
         }
     }
 
@@ -58,7 +59,15 @@ pub fn has_last_head(chain: &Chain, last: LastCurrent) -> bool {
     chain.get_head().slot > last.slot || chain.is_connected(last.head_root)
 }
 
-/// Returns whether the data directory has lost more than the blocks that a crash can take.
+/// Returns the `LastCurrent::base_root` of the head.
+pub fn find_base_root(chain: &Chain) -> Root {
+    let Head { root, slot, .. } = chain.get_head();
+    let base_root = chain.get_ancestor(root, slot.saturating_sub(MAX_UNSYNCED_SLOTS));
+    base_root.unwrap_or(chain.get_finalized().root)
+}
+
+/// Returns whether the data directory lacks more of the last reported chain than a crash can take.
 pub fn is_data_old(chain: &Chain, last: LastCurrent) -> bool {
-    !has_last_head(chain, last) && last.head_slot > chain.get_head().slot + MAX_UNSYNCED_SLOTS
+    let base_slot = last.head_slot.saturating_sub(MAX_UNSYNCED_SLOTS);
+    base_slot > get_start_slot(chain.get_finalized().epoch) && !chain.is_connected(last.base_root)
 }

@@ -1,16 +1,17 @@
 //! One wait for an answer: from a start, a pause or a clock jump until the node holds the chain of a majority.
 
 use cassowary_storage::{LastCurrent, SlashingProtection};
-use cassowary_types::{Checkpoint, Epoch, Root, Slot, Timestamp};
+use cassowary_types::{Checkpoint, Root, Slot, Timestamp};
 
-use super::evidence::{Evidence, is_evidence};
+use super::challenge::{Challenge, ChallengeRelay};
+use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::fence::{get_head_justified_epoch, get_max_finalized_epoch, predict_finalized_epoch};
 use super::limits::*;
-use super::restart::{has_last_head, is_data_old};
+use super::restart::{Clocks, has_last_head, is_data_old};
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
 use crate::sync::Sync;
-use crate::votes::Pools;
+use crate::votes::{Pools, has_challenges};
 
 /// Returns whether `checkpoint` is finalized, or can be because its block is an ancestor of the head.
 fn has_reached(chain: &Chain, checkpoint: Checkpoint) -> bool {
@@ -32,44 +33,55 @@ fn measure_progress(chain: &Chain, start_slot: Slot) -> [Slot; 2] {
     })
 }
 
+pub struct WaitInputs<'a> {
+    pub keys: &'a SlashingProtection,
+    pub relay: &'a ChallengeRelay,
+    pub clocks: Clocks,
+    pub floor: Option<Checkpoint>,
+    pub is_record_current: bool,
+    pub is_new_node: bool,
+    pub is_evidence_waived: bool,
+}
+
+/// What shows that a signature is from after the start.
+#[derive(Debug)]
+enum Freshness {
+    /// Its slot alone. The node has promised nothing, or its marker is recent and so vouches for the clock.
+    Slot,
+    Nonce(Challenge),
+    /// Under chain version 1, whose peers can run release 0.5.3. It fails if a peer replays old gossip.
+    Clock {
+        /// Whether only votes that arrive by gossip count. Peers also store votes, and on a slow clock those look new.
+        needs_live_votes: bool,
+        /// The most slots by which a peer's status was ahead of the clock.
+        claimed_lag_slots: Slot,
+    },
+}
+
 #[derive(Debug)]
 pub struct Wait {
     /// The slot in which the wait began, as far as the clock and the known signatures show.
     pub start_slot: Slot,
+    start_clocks: Clocks,
+    freshness: Freshness,
     /// The highest head that a peer claimed when it delivered data.
     source_head_slot: Slot,
-    /// The lowest head of the peers that have claimed to be current since the start.
-    lowest_peer_head_slot: Option<Slot>,
     /// The smallest `Sync::take_clock_offset_slots`. Losing its peers does not correct a node's clock.
     clock_offset_slots: Option<i64>,
-    /// The part of `start_slot` that allows for a clock that may be behind.
-    lag_slots: Slot,
-    /// The clock's slot when the wait began.
-    clock_start_slot: Slot,
-    /// The most slots by which a peer's status was ahead of the clock.
-    claimed_lag_slots: Slot,
-    /// Whether only votes that arrive by gossip count. Peers also store votes, and on a slow clock those look new.
-    pub needs_live_votes: bool,
     /// Of a marker that matches the node's record.
     last_current: Option<LastCurrent>,
     /// Whether `last_current` is recent, so that a node with its head needs no evidence.
     is_quick: bool,
+    /// Whether `is_data_old` held at the start.
+    was_data_old: bool,
     has_own_keys: bool,
     evidence: Evidence,
-    /// The part of `evidence` that no peer stores: presence and the node's own keys.
-    presence: Evidence,
-    /// Whether a peer's clock has been so far ahead that stored votes can pass for new ones.
-    is_clock_disputed: bool,
     /// The highest results of `measure_progress`.
     progress: [Slot; 2],
     /// When the wait began or `progress` last increased.
     pub progress_time: Timestamp,
     /// Since when the evidence has been sufficient.
     evidence_time: Option<Timestamp>,
-    /// The highest head that this node has reported or another has signed.
-    awaited_head_slot: Slot,
-    /// The highest finalized epoch that a peer has claimed, or that presence has named.
-    claimed_finalized_epoch: Epoch,
 }
 
 impl Wait {
@@ -78,65 +90,94 @@ impl Wait {
         last_current: Option<LastCurrent>,
         start_slot: Slot,
         is_quick: bool,
-        now: Timestamp,
+        start_clocks: Clocks,
     ) -> Self {
         Self {
             start_slot,
+            start_clocks,
+            freshness: Freshness::Slot,
+            source_head_slot: 0,
+            clock_offset_slots: None,
             last_current,
             is_quick,
+            was_data_old: last_current.is_some_and(|last| is_data_old(chain, last)),
             has_own_keys: false,
-            clock_start_slot: start_slot.min(chain.get_config().get_slot_at(now)),
-            claimed_lag_slots: 0,
-            source_head_slot: 0,
-            lowest_peer_head_slot: None,
-            clock_offset_slots: None,
-            lag_slots: 0,
-            needs_live_votes: false,
             evidence: Evidence::default(),
-            presence: Evidence::default(),
-            is_clock_disputed: false,
             progress: measure_progress(chain, start_slot),
-            progress_time: now,
+            progress_time: start_clocks.system_time,
             evidence_time: None,
-            awaited_head_slot: last_current.map_or(0, |last| last.head_slot),
-            claimed_finalized_epoch: 0,
         }
     }
 
-    /// Moves the start to where it is if the clock is at least `lag_slots` behind.
-    pub fn assume_clock_lag(&mut self, lag_slots: Slot) {
-        if lag_slots > self.lag_slots {
-            self.start_slot += lag_slots - std::mem::replace(&mut self.lag_slots, lag_slots);
-            (self.evidence, self.presence, self.has_own_keys) = Default::default();
-        }
+    fn has_nonce(&self) -> bool {
+        matches!(self.freshness, Freshness::Nonce(_))
     }
 
-    /// A claim is never evidence. It can only make the node wait.
-    pub fn record_claims(&mut self, sync: &mut Sync, last_plausible_slot: Slot) {
-        self.is_clock_disputed |= sync.has_status_after(last_plausible_slot);
-        self.claimed_lag_slots = self.claimed_lag_slots.max(sync.take_clock_lag_slots());
-        self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
-        self.claimed_finalized_epoch =
-            self.claimed_finalized_epoch.max(sync.find_highest_finalized_epoch());
-        self.lowest_peer_head_slot = sync.find_lowest_current_head_slot(self.start_slot);
-        let offsets = self.clock_offset_slots.into_iter().chain(sync.take_clock_offset_slots());
-        self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
+    /// Returns whether the wait needs further signatures of its nonces.
+    pub fn awaits_nonce(&self) -> bool {
+        self.has_nonce() && self.evidence_time.is_none()
     }
 
-    /// A false dispute costs no evidence, since signers that lack majority votes answer with presence.
-    fn get_signers(&self) -> &Evidence {
-        if self.is_clock_disputed { &self.presence } else { &self.evidence }
+    pub fn needs_live_votes(&self) -> bool {
+        matches!(self.freshness, Freshness::Clock { needs_live_votes: true, .. })
+    }
+
+    /// Returns whether the node has started without its last reported chain, and has not got it back.
+    pub fn has_lost_data(&self, chain: &Chain) -> bool {
+        self.was_data_old && self.last_current.is_some_and(|last| is_data_old(chain, last))
     }
 
     pub fn get_stake(&self) -> StakeShare {
-        self.get_signers().get_signer_share()
+        self.evidence.get_signer_share()
     }
 
-    /// Returns the last slot in which an earlier process can have signed or reported. A claim can understate
-    /// the clock's lag by a fraction of a slot.
-    pub fn get_last_lost_slot(&self) -> Slot {
-        (self.start_slot + MAX_CLOCK_LEAD_SLOTS)
-            .max(self.clock_start_slot + self.claimed_lag_slots + 1)
+    /// Returns the latest slot in which the wait can have begun, and the last one that an earlier process can have
+    /// signed or reported.
+    pub fn get_slots(&self, is_launch: bool) -> (Slot, Slot) {
+        let (start_slot, claimed_slot) = match &self.freshness {
+            Freshness::Slot => (self.start_slot, 0),
+            // No signature can show that a start shortly before genesis was not shortly after it.
+            Freshness::Nonce(challenge) => {
+                let is_binding = |slot: &Slot| !is_launch || *slot > MAX_CLOCK_LEAD_SLOTS;
+                let max_slot = challenge.get_max_start_slot().filter(is_binding);
+                (self.start_slot.max(max_slot.unwrap_or(0)), 0)
+            }
+            // A claim can understate the clock's lag by a fraction of a slot.
+            Freshness::Clock { claimed_lag_slots, .. } => {
+                (self.start_slot, self.start_slot + claimed_lag_slots + 1)
+            }
+        };
+        (start_slot, claimed_slot.max(start_slot + MAX_CLOCK_LEAD_SLOTS))
+    }
+
+    fn update_freshness(
+        &mut self,
+        chain: &Chain,
+        sync: &mut Sync,
+        inputs: &WaitInputs,
+        is_quick: bool,
+    ) {
+        let config = chain.get_config();
+        let clock_slot = config.get_slot_at(inputs.clocks.system_time);
+        match (&mut self.freshness, has_challenges(chain, clock_slot)) {
+            _ if inputs.is_new_node || is_quick => {}
+            (Freshness::Nonce(_), _) => {}
+            (_, true) => {
+                let start_time = self.start_clocks.boot_time;
+                self.freshness =
+                    Freshness::Nonce(Challenge::new(start_time, config.get_slot_duration()));
+                (self.evidence, self.has_own_keys, self.evidence_time) = Default::default();
+            }
+            (Freshness::Slot, false) => {
+                let are_keys_current = inputs.keys.is_empty() || inputs.keys.is_current();
+                let needs_live_votes = !(inputs.is_record_current && are_keys_current);
+                let claimed_lag_slots = sync.take_clock_lag_slots();
+                self.freshness = Freshness::Clock { needs_live_votes, claimed_lag_slots };
+            }
+            (Freshness::Clock { claimed_lag_slots, .. }, false) => {
+                *claimed_lag_slots = sync.take_clock_lag_slots().max(*claimed_lag_slots);
+            }
+        }
     }
 
     /// Counts the new signatures, and returns the first condition that does not hold.
@@ -144,26 +185,28 @@ impl Wait {
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
-        keys: &SlashingProtection,
-        floor: Option<Checkpoint>,
-        is_evidence_waived: bool,
-        now: Timestamp,
+        sync: &mut Sync,
+        inputs: &WaitInputs,
     ) -> Option<WaitReason> {
-        let config = chain.get_config();
+        let (config, now) = (chain.get_config(), inputs.clocks.system_time);
         let is_quick =
             self.is_quick && self.last_current.is_some_and(|it| has_last_head(chain, it));
         // What a node fetches later brings it to the start slot, while its peers have moved on.
         self.is_quick &=
             is_quick || config.get_slot_at(now) < self.start_slot + get_recent_slot_count(config);
-        // Like any signer, the node's own keys count only once it holds their last head.
-        let holds_own_head = !self.last_current.is_some_and(|last| is_data_old(chain, last));
-        let adds_own_keys = holds_own_head && !std::mem::replace(&mut self.has_own_keys, true);
-        for evidence in [&mut self.evidence, &mut self.presence] {
-            evidence.add_keys(chain, if adds_own_keys { keys.get_keys() } else { &[] });
+        self.update_freshness(chain, sync, inputs, is_quick);
+        self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
+        let offsets = self.clock_offset_slots.into_iter().chain(sync.take_clock_offset_slots());
+        self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());
+        // Like any signer, the node's own keys count only once it holds their last head, or a later one.
+        let lacks_own_head = self.has_lost_data(chain)
+            && self.last_current.is_some_and(|last| !has_last_head(chain, last));
+        if !lacks_own_head && !std::mem::replace(&mut self.has_own_keys, true) {
+            self.evidence.add_keys(chain, inputs.keys.get_keys());
         }
-        self.count_signatures(chain, pools, is_quick, now);
+        self.count_signatures(chain, pools, inputs, is_quick);
         self.record_progress(chain, now);
-        // On a wrong clock, the node's own keys, its record and old votes can all pass for evidence.
+        // On a wrong clock, the node's own keys and its record pass for evidence.
         let max_offset_slots = get_max_clock_offset_slots(chain.get_config());
         let is_mismatch = |offset: &i64| offset.unsigned_abs() > max_offset_slots;
         if let Some(offset_slots) = self.clock_offset_slots.filter(is_mismatch) {
@@ -171,9 +214,12 @@ impl Wait {
             return Some(WaitReason::ClockMismatch { offset_slots });
         }
         let majority_slot = self.evidence.find_majority_slot();
-        if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, slot)) {
+        if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, sync, slot))
+            || self.lacks_claimed_finality(chain, sync)
+        {
             let StakeShare { seen, total } = self.get_stake();
-            if !(seen > total / 2 || majority_slot.is_some() || is_quick || is_evidence_waived) {
+            let needs_evidence = !(is_quick || inputs.is_evidence_waived);
+            if seen <= total / 2 && majority_slot.is_none() && needs_evidence {
                 self.evidence_time = None;
                 return Some(WaitReason::Evidence);
             }
@@ -186,55 +232,72 @@ impl Wait {
         let justified_epoch = get_head_justified_epoch(chain);
         let is_reached =
             |floor: &Checkpoint| has_reached(chain, *floor) && floor.epoch <= justified_epoch;
-        floor.filter(|floor| !is_reached(floor)).map(WaitReason::FinalityFloor)
+        inputs.floor.filter(|floor| !is_reached(floor)).map(WaitReason::FinalityFloor)
     }
 
-    /// Returns whether others claim finality that was possible at the start, and that the head's next
-    /// block would not bring. The block that proves it can be on any branch.
-    fn lacks_claimed_finality(&self, chain: &Chain) -> bool {
-        let epoch =
-            self.claimed_finalized_epoch.min(get_max_finalized_epoch(self.get_last_lost_slot()));
-        epoch > chain.get_finalized().epoch
-            && epoch > predict_finalized_epoch(chain, self.start_slot)
+    /// Returns whether a peer claims finality that was possible at the start, and that the head's next block would
+    /// not bring. The block that proves it can be on any branch.
+    fn lacks_claimed_finality(&self, chain: &Chain, sync: &Sync) -> bool {
+        let max_epoch = get_max_finalized_epoch(self.start_slot + MAX_CLOCK_LEAD_SLOTS);
+        let epoch = sync.find_highest_finalized_epoch().min(max_epoch);
+        epoch > predict_finalized_epoch(chain, self.start_slot)
     }
 
-    /// Returns whether the import that brought the votes of `majority_slot` has reached its end. Until
-    /// then a newer block can lack a payload, or follow in the future of a slow clock.
-    fn is_at_tip(&self, chain: &Chain, majority_slot: Slot) -> bool {
+    /// Returns whether the import that brought the votes of `majority_slot` has reached its end. Until then a newer
+    /// block can lack a payload, or follow in the future of a slow clock. A block with a nonce is new by itself.
+    fn is_at_tip(&self, chain: &Chain, sync: &Sync, majority_slot: Slot) -> bool {
         let [(head_slot, _), (newest_slot, _)] = get_tips(chain);
-        self.lowest_peer_head_slot.is_some_and(|peer_slot| head_slot >= peer_slot)
-            && majority_slot.max(head_slot) >= newest_slot.max(self.source_head_slot)
-            && !self.lacks_claimed_finality(chain)
+        let peer_head_slot = sync.find_lowest_current_head_slot(self.start_slot);
+        (self.has_nonce() && !self.is_quick)
+            || (peer_head_slot.is_some_and(|peer_slot| head_slot >= peer_slot)
+                && majority_slot.max(head_slot) >= newest_slot.max(self.source_head_slot))
     }
 
     fn count_signatures(
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
+        WaitInputs { relay, clocks, .. }: &WaitInputs,
         is_quick: bool,
-        now: Timestamp,
     ) {
-        for (data, signers) in pools.presence.take_verified() {
-            self.claimed_finalized_epoch = self.claimed_finalized_epoch.max(data.finalized.epoch);
-            if is_evidence(chain, self.start_slot, data.slot, data.head_root)
+        let clock_slot = chain.get_config().get_slot_at(clocks.system_time);
+        let first_recent_slot = get_first_recent_slot(chain.get_config(), clock_slot);
+        let mut presence = pools.presence.take_verified();
+        presence.retain(|(data, _)| {
+            is_evidence(chain, self.start_slot, data.slot, data.head_root)
                 && has_reached(chain, data.finalized)
-            {
-                self.evidence.add_signers(chain, &signers);
-                self.presence.add_signers(chain, &signers);
-            } else if !chain.is_connected(data.head_root) {
-                self.awaited_head_slot = self.awaited_head_slot.max(data.get_head_slot());
-            }
-        }
+        });
         // A node that has lost nothing needs votes only to see that its peers are not stale.
         let start_slot = self.start_slot.saturating_sub(is_quick.into());
-        let clock_slot = chain.get_config().get_slot_at(now);
-        let first_slot = get_first_recent_slot(chain.get_config(), clock_slot).max(start_slot);
+        let slots = first_recent_slot.max(start_slot)..=clock_slot + 1;
+        if let (Freshness::Nonce(challenge), false) = (&mut self.freshness, is_quick) {
+            for (data, signers) in &presence {
+                let winner = pools.presence.nominations.find_winner(chain.get_config(), data.slot);
+                if winner == Some(data.challenge_root) {
+                    challenge.hold_presence(data, signers);
+                }
+            }
+            for signers in challenge.take_presence(relay, first_recent_slot, clocks.boot_time) {
+                self.evidence.add_signers(chain, &signers);
+            }
+            let is_counted = |chain: &Chain, slot, root| {
+                is_evidence(chain, start_slot, slot, root)
+                    && challenge.select_signature(relay, (slot, root), clocks.boot_time)
+            };
+            self.evidence.count_votes(chain, pools, slots, VoteUse::PtcSample, is_counted);
+            // A validator's clock agrees with this one, whatever peers claim.
+            if challenge.get_max_start_slot().is_some() {
+                self.clock_offset_slots = Some(0);
+            }
+            return;
+        }
+        presence.iter().for_each(|(_, signers)| self.evidence.add_signers(chain, signers));
         // Vote repair is paused, and no held block can have brought the votes of its own slot or a later one.
-        let first_live_slot = if self.needs_live_votes { get_tips(chain)[1].0 } else { 0 };
+        let first_live_slot = if self.needs_live_votes() { get_tips(chain)[1].0 } else { 0 };
         let is_counted = |chain: &Chain, slot, root| {
             slot >= first_live_slot && is_evidence(chain, start_slot, slot, root)
         };
-        self.evidence.count_votes(chain, pools, first_slot..=clock_slot + 1, true, is_counted);
+        self.evidence.count_votes(chain, pools, slots, VoteUse::SamplesAndSigners, is_counted);
     }
 
     fn record_progress(&mut self, chain: &Chain, now: Timestamp) {
@@ -251,15 +314,12 @@ impl Wait {
     /// Returns when the search for a newer chain ends unless the chain advances, or `None` while the
     /// evidence is insufficient.
     pub fn get_search_end(&self, chain: &Chain) -> Option<Timestamp> {
-        let search_duration = get_search_duration(chain.get_config());
-        if self.lacks_claimed_finality(chain) {
-            let start_time = self.progress_time.max(self.evidence_time?);
-            return Some(start_time + search_duration * MISSING_HEAD_SEARCH_FACTOR);
+        let (config, evidence_time) = (chain.get_config(), self.evidence_time?);
+        let mut end = self.progress_time + get_search_duration(config);
+        // Beside majority votes for a block with a nonce, only a claim has begun the search.
+        if self.has_nonce() && self.evidence.find_majority_slot().is_some() {
+            end = end.min(evidence_time + config.get_slot_duration());
         }
-        let awaited_slot = self.awaited_head_slot.max(self.source_head_slot).min(self.start_slot);
-        let is_head_missing = chain.get_head().slot < awaited_slot;
-        let factor = if is_head_missing { MISSING_HEAD_SEARCH_FACTOR } else { 1 };
-        let end = self.progress_time + search_duration * factor;
-        Some(end.max(self.evidence_time? + MIN_SEARCH_DURATION))
+        Some(end.max(evidence_time + MIN_SEARCH_DURATION))
     }
 }

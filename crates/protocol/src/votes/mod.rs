@@ -10,6 +10,7 @@ mod bids;
 mod builder_scores;
 mod limits;
 mod local_signatures;
+mod nomination;
 #[cfg(test)]
 mod order_tests;
 mod outcome;
@@ -56,6 +57,7 @@ pub(crate) use self::limits::{MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COU
 pub use self::local_signatures::DutyMessage;
 use self::local_signatures::LocalSignatures;
 pub(crate) use self::local_signatures::LocalSigners;
+pub use self::nomination::{Nomination, has_challenges};
 pub use self::outcome::GossipOutcome;
 use self::outcome::{Validation, ignore_unless, reject_unless, to_outcome};
 use self::presence::PresencePool;

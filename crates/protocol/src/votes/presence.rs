@@ -13,12 +13,13 @@ use cassowary_types::constants::MaxCommitteeSize;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     BitList, Checkpoint, Decode, Domain, Encode, PositionSet, Root, Signature, SignatureScheme,
-    Slot, Timestamp, ValidatorIndex, get_epoch, get_subnet_count, hash::hash_parts,
+    Slot, Timestamp, ValidatorIndex, get_subnet_count, hash::hash_parts,
 };
 
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::batch::VoteVerifier;
 use super::limits::{DENSE_PRESENCE_DIVISOR, MAX_SPARSE_PRESENCE_MESSAGES};
+use super::nomination::{Nomination, Nominations, has_challenges};
 use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::{Chain, LookupError, Subnets};
 
@@ -42,7 +43,7 @@ pub fn is_presence(topic: Topic, bytes: &[u8]) -> bool {
     matches!(topic, Topic::Aggregate | Topic::SubnetVote(_)) && bytes.starts_with(&PRESENCE_PREFIX)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct PresenceData {
     pub slot: Slot,
     /// With `SUSPECT_BIT`.
@@ -50,6 +51,9 @@ pub struct PresenceData {
     pub head_root: Root,
     /// The signer's finalized checkpoint, or its finality floor if that is later.
     pub finalized: Checkpoint,
+    /// The nominated digest, or zero without one. Release 0.5.3 lacks it, so it travels beside the other fields.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub challenge_root: Root,
 }
 
 impl PresenceData {
@@ -66,7 +70,10 @@ impl PresenceData {
     }
 
     pub fn compute_signing_root(&self, chain: &Chain) -> Root {
-        chain.get_config().get_signing_root(Domain::Presence, hash_parts(&[&self.as_ssz_bytes()]))
+        let suffix =
+            if self.challenge_root.is_zero() { &[] } else { self.challenge_root.as_slice() };
+        let root = hash_parts(&[&self.as_ssz_bytes(), suffix]);
+        chain.get_config().get_signing_root(Domain::Presence, root)
     }
 }
 
@@ -81,11 +88,13 @@ pub struct SignedPresence {
 
 #[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
 #[ssz(enum_behaviour = "union")]
-#[expect(clippy::large_enum_variant, reason = "it exists only while a message is coded")]
 pub enum PresenceMessage {
     /// Asks every node for its presence in a slot.
     Request(Slot),
     Signed(SignedPresence),
+    /// With its `challenge_root`. This variant and the next exist from chain version 2 on.
+    Challenged((Root, SignedPresence)),
+    Nomination(Nomination),
 }
 
 impl PresenceMessage {
@@ -97,7 +106,11 @@ impl PresenceMessage {
     ) -> Option<Self> {
         let (first_validator, signer_bits) = signers.to_bit_list()?;
         let first_validator = first_validator as ValidatorIndex;
-        Some(Self::Signed(SignedPresence { data, first_validator, signer_bits, signature }))
+        let presence = SignedPresence { data, first_validator, signer_bits, signature };
+        Some(match data.challenge_root {
+            Root::ZERO => Self::Signed(presence),
+            root => Self::Challenged((root, presence)),
+        })
     }
 
     pub fn to_gossip_bytes(&self) -> Vec<u8> {
@@ -142,6 +155,9 @@ pub struct PresencePool {
     turns: Vec<Turn>,
     /// The presence since the last `take_verified`.
     verified: Vec<(PresenceData, PositionSet)>,
+    pub nominations: Nominations,
+    /// What this node's validators nominate, and put in their blocks as graffiti. It is zero while no node waits.
+    pub own_digest: Root,
 }
 
 impl PresencePool {
@@ -153,6 +169,7 @@ impl PresencePool {
         }
         self.request.take_if(|(_, arrival_slot)| *arrival_slot > clock_slot);
         self.turns.retain(|turn| turn.data.slot <= clock_slot);
+        self.nominations.retain_slots(|slot| self.open_slots.iter().any(|it| it.contains(&slot)));
         self.rounds.retain(|(slot, _), round| {
             if slot + 1 < clock_slot {
                 round.parts = Vec::new();
@@ -174,10 +191,13 @@ impl PresencePool {
         is_new
     }
 
-    /// Returns whether presence was requested for the clock's slot and this node has not signed it.
+    /// Returns whether presence was requested for the clock's slot.
+    pub fn is_requested(&self) -> bool {
+        self.request.is_some_and(|(slot, arrival)| slot.max(arrival) >= self.clock_slot)
+    }
+
     pub fn is_signature_due(&self) -> bool {
-        self.signed_slot != Some(self.clock_slot)
-            && self.request.is_some_and(|(slot, arrival)| slot.max(arrival) >= self.clock_slot)
+        self.signed_slot != Some(self.clock_slot) && self.is_requested()
     }
 
     /// Validates `bytes`, for which `is_presence` holds.
@@ -194,6 +214,20 @@ impl PresencePool {
                 return ignore_unless(!verifier.is_collecting() && self.add_request(slot));
             }
             PresenceMessage::Signed(presence) => presence,
+            // A peer of release 0.5.3 would ban this node for forwarding the other variants.
+            _ if !has_challenges(chain, self.clock_slot) => return ignore_unless(false),
+            PresenceMessage::Challenged((challenge_root, presence)) => {
+                ignore_unless(!challenge_root.is_zero())?;
+                SignedPresence {
+                    data: PresenceData { challenge_root, ..presence.data },
+                    ..presence
+                }
+            }
+            PresenceMessage::Nomination(nomination) => {
+                reject_unless(topic == Topic::Aggregate, "a nomination is on a subnet")?;
+                ignore_unless(self.is_open(nomination.slot))?;
+                return self.nominations.insert(chain, verifier, nomination);
+            }
         };
         let SignedPresence { data, first_validator, signer_bits, signature } = presence;
         ignore_unless(self.is_open(data.slot))?;
@@ -203,8 +237,7 @@ impl PresencePool {
         let subnet = subnets.get_subnet(first_validator);
         let last_signer = signers.get_bounds().map(|(_, last)| last);
         let is_known = last_signer.is_some_and(|last| last < validator_count);
-        let rules = *chain.get_head_state().get_rules();
-        if chain.get_config().schedule.advance_rules(rules, get_epoch(data.slot)).has_ledger() {
+        if has_challenges(chain, data.slot) {
             // The sender's head can be of another epoch, with other subnets and more validators.
             ignore_unless(is_known)?;
         } else {

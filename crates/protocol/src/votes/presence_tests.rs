@@ -16,6 +16,7 @@ const DATA: PresenceData = PresenceData {
     head_slot: 0,
     head_root: Root::ZERO,
     finalized: Checkpoint { epoch: 0, root: Root::ZERO },
+    challenge_root: Root::ZERO,
 };
 
 fn create_open_pools() -> Pools {

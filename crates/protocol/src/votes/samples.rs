@@ -27,11 +27,12 @@ impl Pools {
     pub(crate) fn collect_signers(
         &self,
         slot: Slot,
+        has_committees: bool,
         is_counted: impl Fn(Root) -> bool,
     ) -> SlotSigners {
         let mut committees = BTreeMap::new();
         for (data, group) in self.attestations.iter_groups(slot..=slot) {
-            if is_counted(data.beacon_block_root) {
+            if has_committees && is_counted(data.beacon_block_root) {
                 let entry = committees.entry(group.shuffling.get_id());
                 let (_, positions) =
                     entry.or_insert_with(|| (group.shuffling.clone(), PositionSet::default()));

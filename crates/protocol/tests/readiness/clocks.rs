@@ -3,14 +3,14 @@
 use cassowary_protocol::Readiness;
 use cassowary_types::p2p::Topic;
 
-use crate::network::{Directories, Network};
+use crate::network::{Directories, Network, has_nonces, select_version_1};
 use crate::{
     EQUAL_STAKES, assert_silent, create_network_with_backups, get_finalized_epoch,
     get_first_report, has_voted,
 };
 
 #[test]
-fn restored_node_with_a_slow_clock_is_silent_until_the_clock_is_corrected() {
+pub fn restored_node_with_a_slow_clock_is_silent_until_the_clock_is_corrected() {
     // The clock is before genesis, before the backup, at the backup, and after the backup.
     for lag_slots in [200, 60, 40, 20] {
         let (mut network, mut backups) = create_network_with_backups(&[20, 80]);
@@ -27,7 +27,7 @@ fn restored_node_with_a_slow_clock_is_silent_until_the_clock_is_corrected() {
 }
 
 #[test]
-fn votes_that_look_new_on_a_slow_clock_do_not_end_the_wait_before_their_peers_blocks_arrive() {
+pub fn votes_that_look_new_on_a_slow_clock_do_not_end_the_wait_before_their_peers_blocks_arrive() {
     let mut network = Network::new(&[100, 0, 0]);
     network.run_slots(10);
     let backup = network.create_backup(1);
@@ -46,7 +46,7 @@ fn votes_that_look_new_on_a_slow_clock_do_not_end_the_wait_before_their_peers_bl
 }
 
 #[test]
-fn restored_node_with_a_slow_clock_is_silent_beside_a_stale_peer() {
+pub fn restored_node_with_a_slow_clock_is_silent_beside_a_stale_peer() {
     // With the first lag the restart looks quick, and with the second the peer's last votes look new.
     for lag_slots in [20, 10] {
         let mut network = Network::new(&[80, 20, 0]);
@@ -63,7 +63,7 @@ fn restored_node_with_a_slow_clock_is_silent_beside_a_stale_peer() {
 }
 
 #[test]
-fn clock_that_is_behind_by_less_than_a_chain_can_prove_reports_no_older_head() {
+pub fn clock_that_is_behind_by_less_than_a_chain_can_prove_reports_no_older_head() {
     let mut network = Network::new(&[100, 0]);
     network.run_slots(10);
     network.hosts[1].clock_offset_slots = -1;
@@ -74,7 +74,7 @@ fn clock_that_is_behind_by_less_than_a_chain_can_prove_reports_no_older_head() {
 }
 
 #[test]
-fn clock_lag_of_two_slots_that_every_peer_shares_repeats_no_vote() {
+pub fn clock_lag_of_two_slots_that_every_peer_shares_repeats_no_vote() {
     for (backup_slot, lost_slot, lag_slots) in [(50, 64, 1), (50, 65, 2), (63, 65, 2), (40, 42, 2)]
     {
         let mut network = Network::new(&[30, 30, 40]);
@@ -98,7 +98,7 @@ fn clock_lag_of_two_slots_that_every_peer_shares_repeats_no_vote() {
 }
 
 #[test]
-fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() {
+pub fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() {
     let cases = [(100, 1), (100, 2), (126, 1), (126, 2)];
     for ((backup_slot, lag_slots), is_rebooted) in
         cases.into_iter().flat_map(|it| [(it, false), (it, true)])
@@ -119,8 +119,8 @@ fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() 
         network.hosts[0].boot_count += u8::from(is_rebooted);
         network.restore_node(0, backup);
         network.run_slots(40);
-        // Without a marker, votes from before the start are an answer on a clock that lags by two slots.
-        if is_rebooted && lag_slots == 2 {
+        // Without a marker or a nonce, votes from before the start are an answer on a clock that lags by two slots.
+        if is_rebooted && lag_slots == 2 && !has_nonces() {
             assert!(network.hosts[0].votes[lost_vote_count].0.slot > 128, "{backup_slot}");
             assert_eq!(get_first_report(&network, 0).1, 2, "{backup_slot}");
         } else {
@@ -131,6 +131,7 @@ fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality() 
 
 #[test]
 fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
+    select_version_1();
     let mut network = Network::new(&[100, 0, 0]);
     network.run_slots(10);
     let backup = network.create_backup(0);
@@ -148,8 +149,9 @@ fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
 }
 
 #[test]
-fn peer_that_claims_a_later_time_delays_a_restart_by_a_bounded_time() {
-    for (claimed_slots, max_head_slot, vote_slot) in [(0, 13, 13), (3, 15, 15), (900, 13, 13)] {
+pub fn peer_that_claims_a_later_time_delays_a_restart_by_a_bounded_time() {
+    for (claimed_slots, version_1_slot) in [(0, 13), (3, 15), (900, 13)] {
+        let vote_slot = if has_nonces() { 14 } else { version_1_slot };
         let mut network = Network::new(&[30, 70, 0]);
         network.run_slots(10);
         let vote_count = network.hosts[0].votes.len();
@@ -160,14 +162,15 @@ fn peer_that_claims_a_later_time_delays_a_restart_by_a_bounded_time() {
         // The claim of a running node's peer has no effect.
         network.hosts[2].clock_offset_slots = 3;
         network.run_slots(5);
-        assert!(get_first_report(&network, 0).0 <= max_head_slot, "{claimed_slots}");
+        assert!(get_first_report(&network, 0).0 <= vote_slot, "{claimed_slots}");
         let slots = network.hosts[0].votes[vote_count..].iter().map(|(data, _)| data.slot);
         assert_eq!(Vec::from_iter(slots), Vec::from_iter(vote_slot..=20));
     }
 }
 
 #[test]
-fn stored_votes_of_a_peer_with_the_right_clock_are_no_evidence_beside_a_peer_with_the_same_lag() {
+pub fn stored_votes_of_a_peer_with_the_right_clock_are_no_evidence_beside_a_peer_with_the_same_lag()
+{
     let mut network = Network::new(&[35, 0, 35, 30]);
     network.run_slots(10);
     let backup = network.create_backup(0);
@@ -184,7 +187,7 @@ fn stored_votes_of_a_peer_with_the_right_clock_are_no_evidence_beside_a_peer_wit
 }
 
 #[test]
-fn peer_that_claims_a_much_later_time_does_not_delay_a_start_without_majority_votes() {
+pub fn peer_that_claims_a_much_later_time_does_not_delay_a_start_without_majority_votes() {
     let mut network = Network::new(&[20, 40, 40, 0]);
     network.run_slots(10);
     [0, 2].into_iter().for_each(|index| network.stop_node(index));
@@ -196,7 +199,7 @@ fn peer_that_claims_a_much_later_time_does_not_delay_a_start_without_majority_vo
 }
 
 #[test]
-fn clock_that_is_hours_ahead_signs_nothing_and_locks_no_validator_out() {
+pub fn clock_that_is_hours_ahead_signs_nothing_and_locks_no_validator_out() {
     let mut network = Network::new(&EQUAL_STAKES);
     network.run_slots(10);
     network.hosts[0].published.clear();

@@ -2,7 +2,7 @@
 
 use cassowary_storage::KeyStore;
 
-use crate::network::{Directories, Network};
+use crate::network::{Directories, Network, select_version_1};
 use crate::{EQUAL_STAKES, assert_silent, get_finalized_epoch, get_first_report, has_voted};
 
 type CreateBackup = fn(&Network, usize) -> Directories;
@@ -25,7 +25,7 @@ fn create_network_with_finality_on_a_fork() -> (Network, Vec<Directories>) {
 }
 
 #[test]
-fn starting_node_awaits_finality_that_is_proven_off_the_head_chain() {
+pub fn starting_node_awaits_finality_that_is_proven_off_the_head_chain() {
     for directories in ["intact", "copied", "empty"] {
         let (mut network, mut backups) = create_network_with_finality_on_a_fork();
         network.stop_node(3);
@@ -275,7 +275,7 @@ fn unused_record_and_a_clock_before_genesis_end_at_the_first_block_of_a_peer() {
 }
 
 #[test]
-fn new_network_starts_from_keys_without_records() {
+pub fn new_network_starts_from_keys_without_records() {
     let mut network = Network::before_genesis(&[30, 30, 40]);
     (0..3).for_each(|index| network.restore_node(index, Directories::default()));
     network.run_steps(1);
@@ -338,18 +338,18 @@ fn restore_beside_votes_that_look_new(stake_percentage: u64, is_rebooted: bool) 
 }
 
 #[test]
-fn votes_of_lost_slots_are_no_evidence_on_a_clock_that_is_set_back() {
+pub fn votes_of_lost_slots_are_no_evidence_on_a_clock_that_is_set_back() {
     restore_beside_votes_that_look_new(0, false);
 }
 
 #[test]
-fn votes_beside_the_nodes_own_lost_signatures_are_no_evidence() {
+pub fn votes_beside_the_nodes_own_lost_signatures_are_no_evidence() {
     restore_beside_votes_that_look_new(25, true);
 }
 
 /// The peer has the votes from before its partition, and does not gossip them again.
 #[test]
-fn node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock() {
+pub fn node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock() {
     restore_beside_votes_that_look_new(0, true);
 }
 
@@ -360,10 +360,7 @@ fn floor_that_no_block_proves_is_not_reported_also_after_a_restart() {
     (network.hosts[0].side, network.hosts[0].directories.data) = (0, Default::default());
     network.start_node(0);
     network.run_slots(10);
-    assert_eq!(
-        (network.get_state_name(0), get_finalized_epoch(&network, 1)),
-        ("finality_floor", 0)
-    );
+    assert_eq!((network.get_state_name(0), get_finalized_epoch(&network, 1)), ("fence", 0));
     network.start_node(0);
     network.run_slots(4);
     assert!(network.hosts[0].first_snapshot.is_none());
@@ -609,6 +606,8 @@ fn copied_node_awaits_finality_of_its_start_epoch_whose_other_holder_has_lost_it
 /// Restores host 1 beside host 2, which has been leaked, and out of reach of host 0. The last quorum has
 /// no member in the intact third of the backup's finalized state.
 fn restore_beside_a_leaked_host(stake_percentages: [u64; 3], is_data_lost: bool) -> Network {
+    // The outage below exceeds the trust period of version 2.
+    select_version_1();
     let mut network = Network::new(&stake_percentages);
     network.run_slots(168);
     network.stop_node(2);
@@ -663,32 +662,4 @@ fn copied_node_resumes_after_an_outage_once_it_is_accepted() {
     network.accept_copy(0);
     network.run_slots(140);
     assert!(get_first_report(&network, 0).1 >= 2 && get_finalized_epoch(&network, 0) > 1000);
-}
-
-mod known_issues {
-    use cassowary_types::p2p::Topic;
-
-    use super::*;
-
-    /// Host 1 has the blocks up to slot 20, and the same slow clock as the restored host 0.
-    #[test]
-    #[should_panic(expected = "old votes passed for evidence")]
-    fn replayed_gossip_is_no_answer_on_a_shared_slow_clock() {
-        let mut network = Network::new(&[0, 0, 100]);
-        network.run_slots(10);
-        let backup = network.copy_directories(0);
-        network.run_slots(10);
-        let old_vote = network.hosts[2].ptc_votes.last().unwrap().clone();
-        network.stop_node(1);
-        network.run_slots(10);
-        network.hosts[..2].iter_mut().for_each(|it| (it.side, it.clock_offset_slots) = (1, -13));
-        network.reboot_node(0, backup);
-        network.run_slots(3);
-        network.start_node(1);
-        network.run_steps(2);
-        assert_eq!(network.get_state_name(0), "evidence");
-        network.send_gossip(0, Topic::PtcVote, old_vote);
-        network.run_slots(4);
-        assert_eq!(network.get_state_name(0), "evidence", "old votes passed for evidence");
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::network::Network;
+use crate::network::{Network, has_nonces};
 use crate::{
     EQUAL_STAKES, assert_keys_are_fenced, assert_silent, get_finalized_epoch, get_first_report,
     has_voted,
@@ -27,7 +27,7 @@ fn create_network_after_power_loss() -> Network {
 }
 
 #[test]
-fn network_resumes_after_a_power_loss_once_two_thirds_of_the_stake_are_back() {
+pub fn network_resumes_after_a_power_loss_once_two_thirds_of_the_stake_are_back() {
     let mut network = create_network_after_power_loss();
     (0..3).for_each(|index| reboot_with_own_directories(&mut network, index));
     network.run_slots(40);
@@ -116,7 +116,7 @@ fn fence_outlasts_a_restart_whose_marker_matches() {
 }
 
 #[test]
-fn restart_loses_no_vote_and_a_reboot_only_those_of_its_downtime_and_two_slots() {
+pub fn restart_loses_no_vote_and_a_reboot_only_those_of_its_downtime_and_two_slots() {
     for (is_rebooted, down_slots) in [(false, 1), (false, 8), (true, 8)] {
         let mut network = Network::new(&EQUAL_STAKES);
         network.run_slots(130);
@@ -125,7 +125,8 @@ fn restart_loses_no_vote_and_a_reboot_only_those_of_its_downtime_and_two_slots()
         network.hosts.iter_mut().for_each(|host| host.boot_count += u8::from(is_rebooted));
         (0..5).for_each(|index| network.start_node(index));
         network.run_slots(14 - down_slots);
-        let first_slot = if is_rebooted { 133 + down_slots } else { 131 };
+        // The answer's slot is the one after the start.
+        let first_slot = if is_rebooted { 133 + down_slots + u64::from(has_nonces()) } else { 131 };
         assert_eq!(list_vote_slots(&network, 0, 131), Vec::from_iter(first_slot..=144));
     }
 }

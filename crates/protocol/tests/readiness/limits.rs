@@ -2,7 +2,8 @@
 //! continue in the first, and the same behaviour breaks a promise in the second.
 
 use crate::copies::lose_finality_of_a_follower;
-use crate::network::{Directories, Network};
+use crate::network::{Directories, Network, select_version_1};
+use crate::nonces::replay_gossip;
 use crate::{EQUAL_STAKES, get_finalized_epoch, get_first_report, has_voted};
 
 /// Starts host `index` from `directories`, and records its inputs.
@@ -142,4 +143,14 @@ fn unused_backup_on_a_clock_before_genesis_equals_a_launch() {
     assert_equal_inputs((&launched, 0), (&restored, 0));
     assert_eq!([&launched, &restored].map(|network| get_first_report(network, 0)), [(0, 0); 2]);
     assert_eq!(get_finalized_epoch(&restored, 1), 2);
+}
+
+/// Release 0.5.3 signs nothing that depends on a message of the starting node.
+#[test]
+fn replay_under_version_1_equals_a_start_at_the_earlier_time() {
+    select_version_1();
+    let [delayed, replayed] = [0, 40].map(replay_gossip);
+    assert_equal_inputs((&delayed, 0), (&replayed, 0));
+    assert_eq!([&delayed, &replayed].map(|network| get_first_report(network, 0).0), [20; 2]);
+    assert!(replayed.get_snapshot(2).head.slot > 60);
 }

@@ -1,7 +1,9 @@
 //! Nodes with an intact keys directory that have lost the chain on which they voted.
 
 use crate::network::Network;
-use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
+use crate::{
+    assert_keys_are_fenced, assert_silent, get_finalized_epoch, get_first_report, has_voted,
+};
 
 /// Host 1 votes with source 2, and stops before host 0 reports that epoch as finalized. It then starts
 /// without its data beside host 0, which is restored from slot 40, and host 2, which has been cut off
@@ -24,36 +26,55 @@ fn wipe_data_beside_a_stale_host(stake_percentages: [u64; 4]) -> Network {
     network
 }
 
-/// Host 1 has a current record, so its keys that have not voted with source 2 vote on the stale chain.
+/// Host 1 has a current record, and a majority has signed the stale chain.
 #[test]
-fn node_that_lost_its_data_neither_lowers_a_source_nor_releases_a_restored_node() {
-    let assert_sources_are_kept = |network: &Network| {
-        let votes = network.hosts[1].votes.iter().filter(|(data, _)| data.source.epoch == 2);
-        let status = network.get_node(1).get_signing_status();
-        assert_eq!(status.reason.map(|reason| reason.get_name()), Some("source_too_low"));
-        assert_eq!(status.not_signing_count, votes.map(|(_, it)| it.len()).sum::<usize>());
-    };
-    let mut network = wipe_data_beside_a_stale_host([20, 40, 15, 25]);
-    assert_silent(&network, 0, "fence");
-    assert_sources_are_kept(&network);
-    // The second process finds recent blocks in its data directory.
-    network.start_node(1);
-    network.run_slots(24);
-    assert_silent(&network, 0, "fence");
-    assert_sources_are_kept(&network);
-    network.hosts[3].side = 1;
-    network.run_slots(140);
-    assert!(get_first_report(&network, 0).1 >= 2 && get_finalized_epoch(&network, 1) >= 2);
-    assert_eq!(network.get_node(1).get_signing_status().reason, None);
+pub fn node_that_lost_its_data_neither_votes_nor_reports_on_a_stale_chain() {
+    for stake_percentages in [[20, 40, 15, 25], [15, 75, 10, 0]] {
+        let mut network = wipe_data_beside_a_stale_host(stake_percentages);
+        // The second process finds recent blocks in its data directory.
+        for _ in 0..2 {
+            (0..2).for_each(|index| assert_silent(&network, index, "fence"));
+            assert_keys_are_fenced(&network, 1);
+            network.start_node(1);
+            network.run_slots(24);
+        }
+        if stake_percentages[3] > 0 {
+            network.hosts[3].side = 1;
+            network.run_slots(140);
+            assert!((0..2).all(|index| get_first_report(&network, index).1 >= 2));
+            assert_eq!(network.get_node(1).get_signing_status().reason, None);
+        }
+    }
 }
 
-/// Host 1 resumes with its intact record, and its PTC votes are then majority votes.
+/// The first process imports a stale fork with later slots than its last head, and stops before its answer.
 #[test]
-fn majority_votes_of_a_node_that_lost_its_data_release_no_restored_node() {
-    let mut network = wipe_data_beside_a_stale_host([15, 75, 10, 0]);
-    network.run_slots(40);
-    assert_eq!(get_finalized_epoch(&network, 1), 0);
+fn restart_before_the_answer_hides_no_loss_of_data() {
+    let mut network = Network::new(&[30, 15, 15, 40]);
+    network.run_slots(100);
+    network.hosts[1..3].iter_mut().for_each(|host| host.side = 1);
+    network.run_slots(90);
+    [0, 2].into_iter().for_each(|index| network.stop_node(index));
+    (network.hosts[0].side, network.hosts[0].directories.data) = (1, Default::default());
+    network.start_node(0);
+    network.run_slots(30);
+    assert!(network.get_node(0).get_chain().get_head().slot > 190);
+    assert_silent(&network, 0, "evidence");
+    [0, 2].into_iter().for_each(|index| network.start_node(index));
+    network.run_slots(24);
     assert_silent(&network, 0, "fence");
+}
+
+#[test]
+fn node_that_gets_its_lost_chain_back_needs_no_fence_while_finality_stalls() {
+    let mut network = Network::new(&[20, 40, 40]);
+    network.run_slots(140);
+    network.stop_node(2);
+    network.run_slots(100);
+    network.hosts[0].directories.data = Default::default();
+    network.start_node(0);
+    network.run_slots(8);
+    assert!(has_voted(&network, 0) && get_first_report(&network, 0).0 >= 240);
 }
 
 #[test]

@@ -13,15 +13,17 @@ mod limits;
 mod lost_data;
 mod moved_keys;
 mod network;
+mod nonces;
 mod quick_restart;
 mod restored_supermajority;
+mod version_1;
 
 use cassowary_protocol::votes::{PresenceData, PresenceMessage};
 use cassowary_protocol::{Readiness, WaitReason};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{Epoch, PayloadStatus, PositionSet, Root};
 
-use self::network::{Directories, Network};
+use self::network::{Directories, Network, has_nonces, select_version_1};
 
 const EQUAL_STAKES: [u64; 5] = [20; 5];
 
@@ -82,7 +84,13 @@ fn create_network_after_outage(restarted_count: usize) -> Network {
 fn send_presence(network: &mut Network, signer: usize, slot: u64, head: (u64, Root)) {
     let (chain, keys) = (network.get_node(0).get_chain(), &network.hosts[signer].keys);
     let finalized = chain.get_finalized();
-    let data = PresenceData { slot, head_slot: head.0, head_root: head.1, finalized };
+    let data = PresenceData {
+        slot,
+        head_slot: head.0,
+        head_root: head.1,
+        finalized,
+        ..Default::default()
+    };
     let secret_keys = keys.iter().map(|key| &key.secret_key);
     let scheme = network.config.signature_scheme;
     let signature = scheme.sign_aggregate(secret_keys, data.compute_signing_root(chain));
@@ -155,8 +163,9 @@ fn stale_peers_that_report_a_head_are_no_evidence() {
     network.run_slots(20);
     assert_silent(&network, 1, "evidence");
     network.hosts[1].side = 0;
-    network.run_steps(1);
-    assert_eq!(get_first_report(&network, 1).0, 32);
+    // Only the next block can have the nonce.
+    network.run_steps(if has_nonces() { 12 } else { 1 });
+    assert_eq!(get_first_report(&network, 1).0, 32 + u64::from(has_nonces()));
 }
 
 #[test]
@@ -168,7 +177,7 @@ fn joiner_is_current_on_the_votes_of_its_start_slot_and_causes_no_presence() {
     network.reboot_node(2, Directories::default());
     network.run_steps(1);
     assert_eq!(get_first_report(&network, 2).0, 10);
-    assert_eq!(network.hosts[0].presence_count + network.hosts[1].presence_count, 0);
+    assert_eq!(network.hosts[0].presence.len() + network.hosts[1].presence.len(), 0);
 }
 
 #[test]
@@ -213,6 +222,7 @@ fn node_that_starts_after_a_long_outage_has_ended_is_current_at_once() {
 
 #[test]
 fn presence_counts_only_for_a_recent_slot_after_the_start_and_a_held_block() {
+    select_version_1();
     let mut network = create_network_after_outage(2);
     let head = network.get_node(0).get_chain().get_head();
     network.run_slots(1);
@@ -228,21 +238,23 @@ fn presence_counts_only_for_a_recent_slot_after_the_start_and_a_held_block() {
 }
 
 #[test]
-fn signed_head_that_nobody_serves_prolongs_the_search_by_a_bounded_time() {
-    let mut network = create_network_after_outage(3);
-    network.run_slots(1);
-    for _ in 21..36 {
-        let slot = network.get_slot();
-        send_presence(&mut network, 4, slot, (slot, Root::repeat_byte(1)));
-        assert_silent(&network, 0, "peer_search");
-        // The other hosts must not advance the head.
-        network.hosts[0].side = 1;
-        network.run_slots(1);
-    }
-    // The search has ended, and the validators sign. The node reports with its own next block.
-    assert_eq!(network.get_state_name(0), "new_block");
-    network.run_slots(20);
-    assert_eq!(network.get_readiness(0), Readiness::Current);
+fn signed_head_that_nobody_serves_does_not_delay_a_restart() {
+    let [expected, delayed] = [false, true].map(|has_claim| {
+        let mut network = create_network_after_outage(3);
+        let states = (0..4).map(|_| {
+            network.run_slots(1);
+            let slot = network.get_slot();
+            if has_claim {
+                send_presence(&mut network, 4, slot, (slot, Root::repeat_byte(1)));
+            }
+            // The other hosts must not advance the head.
+            network.hosts[0].side = 1;
+            network.get_state_name(0)
+        });
+        Vec::from_iter(states)
+    });
+    assert_eq!(expected[..2], ["peer_search", "new_block"]);
+    assert_eq!(delayed, expected);
 }
 
 #[test]
@@ -364,13 +376,13 @@ fn presence_requests_cost_one_round_in_a_slot() {
     network.stop_node(1);
     network.run_slots(10);
     let mut count_messages = |request_count| {
-        network.hosts[0].presence_count = 0;
+        network.hosts[0].presence.clear();
         let request = PresenceMessage::Request(network.get_slot()).to_gossip_bytes();
         for _ in 0..request_count {
             network.send_gossip(0, Topic::Aggregate, request.clone().into());
         }
         network.run_slots(2);
-        network.hosts[0].presence_count
+        network.hosts[0].presence.len()
     };
     assert_eq!([0, 1, 100].map(&mut count_messages), [0, 2, 2]);
 }
@@ -386,17 +398,5 @@ mod known_issues {
         let mut network = create_network_after_outage(2);
         network.run_slots(96);
         assert!(has_voted(&network, 0), "the remaining stake never signs");
-    }
-
-    /// The same presence can come from an honest node whose newest block is still on its way.
-    #[test]
-    #[should_panic(expected = "the restart is delayed")]
-    fn signed_head_that_nobody_serves_does_not_delay_a_restart() {
-        let mut network = create_network_after_outage(3);
-        network.run_slots(1);
-        send_presence(&mut network, 4, 21, (21, Root::repeat_byte(1)));
-        network.hosts[0].side = 1;
-        network.run_slots(3);
-        assert_ne!(network.get_state_name(0), "peer_search", "the restart is delayed");
     }
 }

@@ -1,5 +1,6 @@
 //! Whole `Node`s on links without delay, with partitions, backups and wrong clocks.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,20 +12,34 @@ use cassowary_protocol::votes::is_presence;
 use cassowary_protocol::{
     ChainEvent, ChainSnapshot, Driver, Node, ProtocolError, Readiness, StartOptions,
 };
-use cassowary_state::ChainBuilder;
+use cassowary_state::{ChainBuilder, GenesisOptions};
 use cassowary_storage::{
     BootTime, CONSENT_FILE, ChainStore, Disk, DiskJob, KeyStore, Machine, ManualBootClock,
     MemoryDisk, ValidatorKey,
 };
 use cassowary_types::p2p::*;
 use cassowary_types::{
-    Attestation, AttestationData, Decode, Encode, NetworkConfig, Root, SignedBeaconBlock, Slot,
-    Timestamp, ValidatorIndex,
+    Attestation, AttestationData, Decode, Encode, NetworkConfig, Parameters, Root,
+    SignedBeaconBlock, Slot, Timestamp, ValidatorIndex,
 };
 
 const STEP: Duration = Duration::from_secs(1);
 const STEPS_PER_SLOT: u64 = 12;
 const VALIDATOR_COUNT: usize = 512;
+
+thread_local! {
+    static HAS_NONCES: Cell<bool> = const { Cell::new(true) };
+}
+
+/// Returns whether the test's networks have chain version 2.
+pub fn has_nonces() -> bool {
+    HAS_NONCES.get()
+}
+
+/// Gives the networks that this test creates from now on chain version 1.
+pub fn select_version_1() {
+    HAS_NONCES.set(false);
+}
 
 #[derive(Clone, Default)]
 pub struct Directories {
@@ -50,6 +65,9 @@ pub struct Host {
     /// Added to the time since the boot.
     pub boot_offset_slots: i64,
     boot_clock: Arc<ManualBootClock>,
+    start_count: u8,
+    /// Replaces the clock in its statuses.
+    pub claimed_clock_slot: Option<Slot>,
     pub is_paused: bool,
     /// It refuses earlier finalized blocks, as a joiner without backfill does.
     pub first_served_slot: Slot,
@@ -71,7 +89,10 @@ pub struct Host {
     pub last_status: Status,
     /// The PTC votes that its processes have published.
     pub ptc_votes: Vec<Bytes>,
-    pub presence_count: usize,
+    /// The presence and nominations that its processes have published.
+    pub presence: Vec<(Topic, Bytes)>,
+    /// The requests of `Service::Challenge` that its processes have sent.
+    pub challenge_messages: Vec<Bytes>,
     pub peer_search_count: usize,
     pub peer_report_count: usize,
     /// The committee votes that its processes have published, with their signers.
@@ -170,7 +191,11 @@ impl Network {
 
     /// Starts, one step before genesis, one host for each of `stake_percentages`.
     pub fn before_genesis(stake_percentages: &[u64]) -> Self {
-        let builder = ChainBuilder::new(1, VALIDATOR_COUNT);
+        let builder = ChainBuilder::with_options(&GenesisOptions {
+            validator_count: VALIDATOR_COUNT,
+            parameters: has_nonces().then_some(Parameters::DEFAULT),
+            ..GenesisOptions::default()
+        });
         let config = NetworkConfig { genesis_time: 1_000_000, ..builder.get_config().clone() };
         let weights = builder.get_state().compute_vote_weights();
         let total_stake: u64 = weights.iter().sum();
@@ -269,6 +294,8 @@ impl Network {
         };
         let (disk, keys) = (&*host.directories.keys, host.keys.clone());
         let keys = KeyStore::open_on_machine(disk, &self.config, keys, &machine).unwrap();
+        host.start_count += 1;
+        host.options.nonce_seed = Root::right_padding_from(&[index as u8, host.start_count]);
         let node = Node::open(self.config.clone(), store, keys, host.options, now);
         (host.node, host.first_snapshot) = (Some(node.unwrap()), None);
         host.published.clear();
@@ -316,6 +343,15 @@ impl Network {
     pub fn send_gossip(&mut self, index: usize, topic: Topic, body: Bytes) {
         let (id, peer) = (MessageId(0), get_peer(self.hosts.len()));
         self.run_node(index, Some(NetworkEvent::Gossip { id, peer, topic, body }));
+    }
+
+    /// Delivers a request of `Service::Challenge` from the connected host `sender`, which does not get the response.
+    pub fn send_challenge(&mut self, sender: usize, index: usize, body: Bytes) {
+        let (id, peer, service) = (RequestId(0), get_peer(index), Service::Challenge);
+        let request =
+            OutboundRequest { id, peer, service, body, max_response_bytes: 0, timeout: STEP };
+        self.route_command(sender, NetworkCommand::Request(request));
+        self.deliver_events();
     }
 
     fn update_boot_clocks(&self) {
@@ -384,7 +420,7 @@ impl Network {
         match command {
             NetworkCommand::Publish { topic, body } => {
                 match is_presence(topic, &body) {
-                    true => host.presence_count += 1,
+                    true => host.presence.push((topic, body.clone())),
                     false => host.published.push(topic),
                 }
                 if matches!(topic, Topic::SubnetVote(_)) && !is_presence(topic, &body) {
@@ -394,7 +430,7 @@ impl Network {
                 let event = NetworkEvent::Gossip { id: MessageId(0), peer, topic, body };
                 self.events.extend(host.peers.iter().map(|receiver| (*receiver, event.clone())));
             }
-            NetworkCommand::Request(request) => {
+            NetworkCommand::Request(mut request) => {
                 let receiver = usize::from(request.peer.0[0]);
                 if request.service == Service::FinalizedBlocks {
                     host.finalized_request_count += 1;
@@ -409,12 +445,17 @@ impl Network {
                         .events
                         .push_back((sender, NetworkEvent::Response { id, peer, result }));
                 }
-                if let Ok(ChainRequest::Status(status)) =
+                if request.service == Service::Challenge {
+                    host.challenge_messages.push(request.body.clone());
+                } else if let Ok(ChainRequest::Status(mut status)) =
                     ChainRequest::from_ssz_bytes(&request.body)
                 {
+                    status.clock_slot = host.claimed_clock_slot.unwrap_or(status.clock_slot);
+                    request.body = ChainRequest::Status(status.clone()).as_ssz_bytes().into();
                     host.last_status = status;
                 }
                 if self.refuses_payload_requests
+                    && request.service == Service::Chain
                     && matches!(
                         ChainRequest::from_ssz_bytes(&request.body),
                         Ok(ChainRequest::Payloads(_))
@@ -430,6 +471,7 @@ impl Network {
                     (InboundId(self.next_inbound_id), request.service, request.body);
                 self.requests.insert(id, (sender, request.id));
                 let is_delayed = self.delays_block_requests
+                    && service == Service::Chain
                     && matches!(ChainRequest::from_ssz_bytes(&body), Ok(ChainRequest::Blocks(_)));
                 let event = (
                     receiver,
@@ -446,6 +488,11 @@ impl Network {
                 {
                     edit_blocks(&mut blocks);
                     *body = blocks.as_ssz_bytes().into();
+                }
+                if let (Some(clock_slot), Ok(body)) = (host.claimed_clock_slot, &mut result)
+                    && let Ok(status) = Status::from_ssz_bytes(body)
+                {
+                    *body = Status { clock_slot, ..status }.as_ssz_bytes().into();
                 }
                 if result.is_ok() {
                     self.events.push_back((

@@ -22,6 +22,8 @@ pub struct LastCurrent {
     /// The last head that the node has reported.
     pub head_slot: Slot,
     pub head_root: Root,
+    /// The ancestor of that head that no crash can remove from the data directory.
+    pub base_root: Root,
 }
 
 #[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]

@@ -22,7 +22,7 @@ use cassowary_storage::{
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic};
 use cassowary_types::{
-    Checkpoint, NetworkConfig, SecretKey, Timestamp, ValidatorIndex, get_start_slot,
+    Checkpoint, NetworkConfig, Root, SecretKey, Timestamp, ValidatorIndex, get_start_slot,
 };
 
 use super::checker::Checker;
@@ -181,8 +181,9 @@ impl NodeProcess {
     ) -> Result<()> {
         let (config, clock) = (self.config.clone(), environment.clock);
         let uptime = environment.network.now - self.start_time;
-        let options =
-            StartOptions { uptime, has_signer: self.has_signer, ..StartOptions::default() };
+        let nonce_seed = Root::right_padding_from(&environment.driver.process_id.to_le_bytes());
+        let has_signer = self.has_signer;
+        let options = StartOptions { uptime, nonce_seed, has_signer, ..StartOptions::default() };
         let mut node = Node::open(config, self.store.clone(), keys, options, clock)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock)?;
