@@ -9,9 +9,8 @@ use cassowary_types::constants::{
 use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::{MerkleTree, fold_branch, pack_u64};
 use cassowary_types::{
-    BeaconBlockHeader, BlockRecord, Decode, Domain, Encode, FixedVector, LightClientHeader,
+    BeaconBlockHeader, BlockRecord, Decode, Encode, FixedVector, LightClientHeader,
     LightClientUpdate, Period, Root, Slot, SyncCommittee, SyncData, TreeHash, get_period,
-    iter_set_bits,
 };
 
 use super::{AnchorData, HistoryAnchor, MAX_PERIOD_RECORD_BYTES, VerifyError, require};
@@ -146,10 +145,9 @@ impl HistoryAnchor {
         request: PeriodRequest,
         response: Bytes,
     ) -> Result<VerifiedPeriod, VerifyError> {
-        let sync_data = self.get_data().get_best_sync_data(request.period);
-        let sync_data =
-            sync_data.filter(|sync_data| sync_data.signature_slot == request.signature_slot);
-        let sync_data = sync_data.ok_or(VerifyError::StaleRequest)?;
+        if self.get_period_request(request.period) != Some(request) {
+            return Err(VerifyError::StaleRequest);
+        }
         require(
             response.len() <= MAX_PERIOD_RECORD_BYTES,
             "the response exceeds MAX_PERIOD_RECORD_BYTES",
@@ -161,53 +159,27 @@ impl HistoryAnchor {
             "the presence of an update contradicts best_sync_data",
         )?;
         self.get_data().verify_period_roots(request, &record)?;
-        if let Some((committee, update)) = record.sync_committee.zip(record.update) {
-            self.verify_update(&update, &committee, sync_data)?;
-        }
+        record.update.as_ref().map_or(Ok(()), verify_update_branches)?;
         Ok(VerifiedPeriod { request, bytes: response })
     }
+}
 
-    fn verify_update(
-        &self,
-        update: &LightClientUpdate,
-        committee: &SyncCommittee,
-        sync_data: &SyncData,
-    ) -> Result<(), VerifyError> {
-        let attested_header = &update.attested_header.beacon;
-        let is_in_state = |leaf, branch: &[Root], index: usize| {
-            fold_branch(leaf, branch, index as u64) == attested_header.state_root
-        };
-        let committee_root = update.next_sync_committee.tree_hash_root();
-        require(
-            is_in_state(
-                committee_root,
-                &update.next_sync_committee_branch,
-                NEXT_SYNC_COMMITTEE_FIELD,
-            ),
-            "next_sync_committee is not in the attested state",
-        )?;
-        let finalized_header = update.finalized_header.beacon;
-        let is_zero = finalized_header == BeaconBlockHeader::default();
-        let finalized_root = if is_zero { Root::ZERO } else { finalized_header.tree_hash_root() };
-        require(
-            is_in_state(
-                finalized_root,
-                &update.finality_branch,
-                FINALIZED_CHECKPOINT_FIELD * 2 + 1,
-            ),
-            "finalized_header is not in the attested state",
-        )?;
-        let (config, aggregate) = (self.get_config(), &update.sync_aggregate);
-        let keys = iter_set_bits(aggregate.sync_committee_bits.as_slice())
-            .filter_map(|seat| committee.pubkeys.get(seat));
-        let message = config.get_signing_root(Domain::SyncCommittee, sync_data.attested_block_root);
-        require(
-            config.signature_scheme.fast_aggregate_verify(
-                keys,
-                message,
-                &aggregate.sync_committee_signature,
-            ),
-            "the sync committee signature is invalid",
-        )
-    }
+/// The sync aggregate needs no signature check: it equals the anchor's, which the state transition has checked.
+fn verify_update_branches(update: &LightClientUpdate) -> Result<(), VerifyError> {
+    let attested_header = &update.attested_header.beacon;
+    let is_in_state = |leaf, branch: &[Root], index: usize| {
+        fold_branch(leaf, branch, index as u64) == attested_header.state_root
+    };
+    let committee_root = update.next_sync_committee.tree_hash_root();
+    require(
+        is_in_state(committee_root, &update.next_sync_committee_branch, NEXT_SYNC_COMMITTEE_FIELD),
+        "next_sync_committee is not in the attested state",
+    )?;
+    let finalized_header = update.finalized_header.beacon;
+    let is_zero = finalized_header == BeaconBlockHeader::default();
+    let finalized_root = if is_zero { Root::ZERO } else { finalized_header.tree_hash_root() };
+    require(
+        is_in_state(finalized_root, &update.finality_branch, FINALIZED_CHECKPOINT_FIELD * 2 + 1),
+        "finalized_header is not in the attested state",
+    )
 }

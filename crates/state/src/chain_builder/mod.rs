@@ -109,6 +109,8 @@ pub struct ChainBuilder {
     head_root: Root,
     /// Votes that the next block includes.
     late_votes: Vec<Attestation>,
+    /// It is set only during `build_unsigned_block`.
+    uses_placeholders: bool,
 }
 
 impl ChainBuilder {
@@ -136,6 +138,7 @@ impl ChainBuilder {
             state: anchor.state.clone(),
             head_root: anchor.checkpoint.root,
             late_votes: Vec::new(),
+            uses_placeholders: false,
         }
     }
 
@@ -275,6 +278,21 @@ impl ChainBuilder {
             parent_status,
             envelope: Arc::new(envelope),
         })
+    }
+
+    /// Like `build_block`, with placeholders for the signatures of the block, its votes and its envelope. A
+    /// block that becomes its period's best update is signed, since light clients check its sync aggregate.
+    pub fn build_unsigned_block(
+        &mut self,
+        options: &BlockOptions,
+    ) -> Result<BuiltBlock, BlockError> {
+        let mut builder = Self { uses_placeholders: true, ..self.clone() };
+        let built = builder.build_block(options)?;
+        if built.state.get_best_sync_data().signature_slot == built.header.slot {
+            return self.build_block(options);
+        }
+        *self = Self { uses_placeholders: false, ..builder };
+        Ok(built)
     }
 
     fn advance_to_block_slot(&self, slot: Option<Slot>) -> Result<BeaconState, BlockError> {

@@ -31,6 +31,9 @@ impl ChainBuilder {
         domain: Domain,
         object_root: Root,
     ) -> Signature {
+        if self.uses_placeholders {
+            return Signature(bytemuck::cast::<_, [u8; 96]>([object_root.0; 3]).into());
+        }
         let message = self.config.get_signing_root(domain, object_root);
         self.config.signature_scheme.sign_aggregate(keys, message)
     }
@@ -54,7 +57,10 @@ impl ChainBuilder {
         let members = &*committee;
         let signer_count: u32 = bits.iter().map(|byte| byte.count_ones()).sum();
         let is_majority = signer_count as usize * 2 > members.len();
-        if !is_majority || self.config.signature_scheme != SignatureScheme::StandIn {
+        if !is_majority
+            || self.uses_placeholders
+            || self.config.signature_scheme != SignatureScheme::StandIn
+        {
             let signers = iter_set_bits(bits).map(|position| members[position]);
             return self.sign(signers, Domain::for_vote(data), data.tree_hash_root());
         }

@@ -43,6 +43,8 @@ pub struct BackfillFigures {
     pub wall_s: f64,
     pub cpu_s: f64,
     pub peak_rss_mib: f64,
+    /// The bodies of the responses with history.
+    pub downloaded_bytes: u64,
     /// The joiner's whole data directory.
     pub stored_bytes: u64,
 }
@@ -103,9 +105,11 @@ pub(super) async fn wait_until_complete(
 }
 
 fn measure_directory(path: &Path) -> std::io::Result<u64> {
-    let measure_entry = |entry: std::fs::DirEntry| match entry.metadata()? {
-        metadata if metadata.is_dir() => measure_directory(&entry.path()),
-        metadata => Ok(metadata.len()),
+    let measure_entry = |entry: std::fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
+        // The node has replaced a temporary file.
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(0),
+        result => result.map(|metadata| metadata.len()),
     };
     std::fs::read_dir(path)?.map(|entry| measure_entry(entry?)).sum()
 }
@@ -132,7 +136,7 @@ async fn check_records(
         );
         let is_included = expected.header.slot == slot && expected.payload_included == Some(true);
         if is_included && slot >= first_payload_slot.max(1) {
-            let bid = *client.get_block(BlockId::Slot(slot)).await?.message.get_bid();
+            let bid = record.block.context("the record has no bid")?.bid;
             let payload = client.get_envelope(BlockId::Slot(slot)).await?.message.payload;
             ensure!(payload.compute_hash() == bid.payload_hash, "slot {slot} has a wrong payload");
         }
@@ -186,7 +190,7 @@ impl BenchNetwork {
     }
 }
 
-/// Runs the joiner until its history is verified, and checks what it serves.
+/// Runs the joiner until its records and retained payloads are verified, and checks what it serves.
 pub async fn backfill_node(options: BackfillOptions<'_>) -> anyhow::Result<BackfilledNode> {
     let payload_retention = options.scenario.payload_retention;
     let (joiner_cores, holder_cores) = split_cores(options.core_count)?;
@@ -208,6 +212,9 @@ pub async fn backfill_node(options: BackfillOptions<'_>) -> anyhow::Result<Backf
     let wall_s = start_time.elapsed().as_secs_f64();
     let usage = read_usage(process.get_pid()).context("cannot read the joiner's resource use")?;
 
+    // The joiner goes on to fetch blocks.
+    let stored_bytes = measure_directory(&setup.layout.get_data_directory(joiner))?;
+
     let ranges = status.history.verified_ranges;
     let [(0, last_slot)] = ranges[..] else { bail!("the verified ranges are {ranges:?}") };
     ensure!(last_slot + 64 >= get_start_slot(checkpoint.epoch), "history ends at slot {last_slot}");
@@ -218,7 +225,8 @@ pub async fn backfill_node(options: BackfillOptions<'_>) -> anyhow::Result<Backf
         wall_s,
         cpu_s: usage.cpu_ms as f64 / 1000.0,
         peak_rss_mib: usage.peak_rss_kib as f64 / 1024.0,
-        stored_bytes: measure_directory(&setup.layout.get_data_directory(joiner))?,
+        downloaded_bytes: status.history.backfill.downloaded_bytes,
+        stored_bytes,
     };
     Ok(BackfilledNode { figures, client, history, process })
 }

@@ -113,6 +113,7 @@ pub fn obtain_history(
         signature_scheme: scenario.signatures,
         payload_retention: Some(scenario.payload_retention),
         payload_median_bytes: scenario.history_payload_bytes,
+        block_slot_count: scenario.history_block_slots,
         gap_slot_count: scenario.history_gap_slots,
         ledger: scenario.ledger.get_generator_options(),
     };

@@ -20,7 +20,9 @@ use cassowary_storage::{
     CHAIN_DIRECTORY, CHAIN_FORMAT_VERSION, HISTORY_DIRECTORY, HISTORY_FORMAT_VERSION,
     SNAPSHOT_FORMAT_VERSION,
 };
-use cassowary_types::constants::{MAX_PAYLOAD_BYTES, MAX_PERIOD_COUNT, SLOTS_PER_PERIOD};
+use cassowary_types::constants::{
+    MAX_PAYLOAD_BYTES, MAX_PERIOD_COUNT, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD,
+};
 use cassowary_types::{
     Checkpoint, GENESIS_FILE, NETWORK_FILE, NetworkConfig, SignatureScheme, Slot, Timestamp,
 };
@@ -49,6 +51,9 @@ pub struct GeneratorOptions {
     pub signature_scheme: SignatureScheme,
     /// Slots before the finalized checkpoint whose payloads are stored. `None` is all.
     pub payload_retention: Option<u64>,
+    /// Slots before the tip whose blocks are stored and signed. Earlier ones have only records, which makes a long
+    /// history small, and as cheap under BLS as with the stand-in. `None` is all.
+    pub block_slot_count: Option<u64>,
     /// The median of the stored payloads' log-normal sizes. With `None`, they have about 1 KB.
     pub payload_median_bytes: Option<usize>,
     /// Slots without blocks in the middle of each period. They make a long BLS history cheap.
@@ -66,6 +71,7 @@ impl Default for GeneratorOptions {
             slot_count: 1_079_999,
             signature_scheme: SignatureScheme::StandIn,
             payload_retention: Some(8192),
+            block_slot_count: None,
             payload_median_bytes: None,
             gap_slot_count: 0,
             ledger: LedgerOptions::default(),
@@ -86,6 +92,12 @@ impl GeneratorOptions {
         }
     }
 
+    /// Returns the start of the first chunk whose blocks are stored. They include those of the stored payloads.
+    fn get_first_block_slot(&self) -> Slot {
+        let slot = self.slot_count.saturating_sub(self.block_slot_count.unwrap_or(u64::MAX));
+        slot.min(workload::get_first_retained_slot(self)) / SLOTS_PER_CHUNK * SLOTS_PER_CHUNK
+    }
+
     fn get_cache_key(&self) -> String {
         let Self { seed, validator_count, slot_count, signature_scheme, payload_retention, .. } =
             self;
@@ -94,10 +106,14 @@ impl GeneratorOptions {
             count => format!("-gap{count}"),
         };
         let size = self.payload_median_bytes.map_or(String::new(), |bytes| format!("x{bytes}"));
+        let blocks = match self.get_first_block_slot() {
+            0 => String::new(),
+            slot => format!("-blocks{slot}"),
+        };
         let ledger = self.ledger.format_cache_key();
         let retention = payload_retention.map_or("all".into(), |slots| slots.to_string());
         format!(
-            "history-{validator_count}x{slot_count}-{signature_scheme}-seed{seed}{gap}{ledger}\
+            "history-{validator_count}x{slot_count}-{signature_scheme}-seed{seed}{gap}{blocks}{ledger}\
              -payloads{retention}{size}-v{GENERATOR_VERSION}.{CHAIN_FORMAT_VERSION}\
              .{HISTORY_FORMAT_VERSION}.{SNAPSHOT_FORMAT_VERSION}"
         )

@@ -57,6 +57,8 @@ pub fn produce_chain(
         Candidates { anchors: BTreeMap::new(), head: genesis.clone(), finalized: genesis };
     let mut workload = Workload::new(options);
     let mut ledger_workload = LedgerWorkload::new(options);
+    // A block includes votes that were signed up to two epochs before it.
+    let first_signed_slot = options.get_first_block_slot().saturating_sub(2 * SLOTS_PER_EPOCH);
     let mut sent_epoch = 0;
     let mut blocks = Vec::new();
 
@@ -73,11 +75,15 @@ pub fn produce_chain(
             let Some(mut block_options) = workload.draw_block(slot, &builder) else { continue };
             ledger_workload.complete_block(slot, &builder, &mut block_options);
             let parent_epoch = builder.get_state().get_epoch();
-            let built = match builder.build_block(&block_options) {
+            let result = match slot < first_signed_slot {
+                true => builder.build_unsigned_block(&block_options),
+                false => builder.build_block(&block_options),
+            };
+            let built = match result {
                 Err(BlockError::SlashedProposer(_)) => continue,
                 result => result?,
             };
-            if get_epoch(slot) > parent_epoch {
+            if get_epoch(slot) > parent_epoch && slot >= first_signed_slot {
                 // If the queue is full, the builder prepares that epoch itself.
                 let shuffling = built.state.get_shuffling(get_epoch(slot) + 1)?;
                 let _ = shuffling_sender.try_send((builder.clone(), shuffling));

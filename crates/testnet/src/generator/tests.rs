@@ -6,7 +6,7 @@ use cassowary_storage::{
     ChainStore, HistoryError, HistoryOptions, HistoryStore, OsDisk, PayloadRetention,
     SERVED_CHECKPOINT_EPOCHS, SnapshotStore,
 };
-use cassowary_types::{TreeHash, get_epoch, get_start_slot};
+use cassowary_types::{Domain, TreeHash, get_epoch, get_start_slot, iter_set_bits};
 
 use super::*;
 
@@ -73,6 +73,41 @@ fn stores_match_the_ground_truth() {
     let header = state.get_latest_block_header();
     assert_eq!(read_truth(10_000), SlotTruth { header, payload_included: None });
     assert_eq!(truth.read_slot(10_001).unwrap(), None);
+}
+
+#[test]
+fn history_with_records_alone_has_valid_stored_blocks_and_a_signed_best_update() {
+    let options = GeneratorOptions {
+        validator_count: 64,
+        signature_scheme: SignatureScheme::Bls,
+        payload_retention: Some(32),
+        block_slot_count: Some(100),
+        ..create_options(760)
+    };
+    let cache = tempfile::tempdir().unwrap();
+    let history = generate_history(cache.path(), &options, |_| {}).unwrap();
+    let disk = Arc::new(OsDisk::open(&history.get_data_directory().join("history")).unwrap());
+    assert_eq!(cassowary_storage::audit_history(disk.clone()).unwrap().failed_count, 0);
+    let (config, anchor) = (history.get_config(), history.load_anchor().unwrap());
+    let store = HistoryStore::open(disk, config.genesis_block_root, Default::default()).unwrap();
+    let (reader, truth) = (store.get_reader(), history.open_ground_truth().unwrap());
+    for slot in 0..anchor.state.get_slot() {
+        let header = truth.read_slot(slot).unwrap().unwrap().header;
+        assert_eq!(reader.get_record(slot, None).unwrap().header, header);
+        assert_eq!(reader.get_block(slot).is_ok(), header.slot == slot && slot >= 512);
+    }
+    let update = reader.get_update(0).unwrap().unwrap();
+    let (aggregate, keys) =
+        (&update.sync_aggregate, &anchor.state.get_current_sync_committee().pubkeys);
+    assert!(update.signature_slot < 448, "the best update is among the unsigned blocks");
+    assert!(config.signature_scheme.fast_aggregate_verify(
+        iter_set_bits(aggregate.sync_committee_bits.as_slice()).map(|seat| &keys[seat]),
+        config.get_signing_root(
+            Domain::SyncCommittee,
+            update.attested_header.beacon.tree_hash_root()
+        ),
+        &aggregate.sync_committee_signature,
+    ));
 }
 
 #[test]

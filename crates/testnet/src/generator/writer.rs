@@ -49,8 +49,8 @@ pub enum Event {
     Finished(Vec<GeneratedBlock>, Anchor),
 }
 
-/// The blocks that are not archived yet, by slot.
-struct PendingBlocks(BTreeMap<Slot, GeneratedBlock>);
+/// The blocks that are not archived yet, by slot, and the first slot whose block is stored.
+struct PendingBlocks(BTreeMap<Slot, GeneratedBlock>, Slot);
 
 impl BlockSource for PendingBlocks {
     fn get_first_slot(&self) -> Result<Option<Slot>, StorageError> {
@@ -59,6 +59,10 @@ impl BlockSource for PendingBlocks {
 
     fn get_record_at(&self, slot: Slot) -> Result<Option<BlockRecord>, StorageError> {
         Ok(self.0.range(..=slot).next_back().map(|(_, block)| block.record.clone()))
+    }
+
+    fn get_first_signed_slot(&self) -> Slot {
+        self.1
     }
 }
 
@@ -107,7 +111,7 @@ impl Writer {
             history: HistoryStore::open(disk.clone(), root, history_options)?,
             snapshots: SnapshotStore::open(disk, root)?,
             ground_truth: GroundTruthWriter::create(&directory.join(GROUND_TRUTH_FILE), root)?,
-            blocks: PendingBlocks([(0, genesis_block)].into()),
+            blocks: PendingBlocks([(0, genesis_block)].into(), options.get_first_block_slot()),
             checkpoint_roots: Vec::new(),
             previous_anchor: genesis.clone(),
             archived_slot: 0,
@@ -181,7 +185,10 @@ impl Writer {
         }
         batch.commit()?;
         let needed_slot = self.history.archive(history_anchor, &self.blocks)?;
-        let is_complete = self.history.get_reader().get_coverage().are_blocks_complete();
+        let reader = self.history.get_reader();
+        let block_slots = self.blocks.1.max(self.archived_slot)..anchor.state.get_slot();
+        let is_complete =
+            reader.get_coverage().are_records_complete() && reader.has_blocks(block_slots);
         ensure!(is_complete, "the history verifiers rejected data before {}", anchor.checkpoint);
         if let Some((first_slot, _)) = self.blocks.0.range(..needed_slot).next_back() {
             self.blocks.0 = self.blocks.0.split_off(&{ *first_slot });

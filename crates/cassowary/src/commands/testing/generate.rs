@@ -26,7 +26,10 @@ pub struct Arguments {
     /// Slots before the finalized checkpoint whose payloads are stored.
     #[arg(long, value_name = "SLOTS|all", default_value = "8192")]
     payload_retention: SlotCount,
-    /// The median size of those payloads [default: about 1 KB].
+    /// Slots before the tip whose blocks are stored and signed. Earlier ones have only records.
+    #[arg(long, value_name = "SLOTS|all", default_value = "all")]
+    history_block_slots: SlotCount,
+    /// The median size of the stored payloads [default: about 1 KB].
     #[arg(long, value_name = "BYTES")]
     history_payload_bytes: Option<usize>,
     /// Slots without blocks in the middle of each period of 8,192.
@@ -51,6 +54,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         signature_scheme: arguments.signatures,
         payload_retention: arguments.payload_retention.0,
         payload_median_bytes: arguments.history_payload_bytes,
+        block_slot_count: arguments.history_block_slots.0,
         gap_slot_count: arguments.history_gap_slots,
         ledger: LedgerOptions {
             upgrade_epochs: arguments.upgrade_epoch,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cassowary_history::{
     AnchorData, CHUNKS_PER_PERIOD, ChunkContents, ChunkRequest, HistoryAnchor, PeriodRecord,
-    PeriodRequest, VerifyError, build_update,
+    PeriodRequest, VerifiedChunk, VerifyError, build_update,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{
@@ -26,6 +26,10 @@ pub trait BlockSource {
     fn get_first_slot(&self) -> Result<Option<Slot>, StorageError>;
     /// Returns the last record at or before `slot`.
     fn get_record_at(&self, slot: Slot) -> Result<Option<BlockRecord>, StorageError>;
+    /// Returns the start of a chunk. Earlier blocks have no valid signatures, so only their records are stored.
+    fn get_first_signed_slot(&self) -> Slot {
+        0
+    }
 }
 
 impl HistoryStore {
@@ -107,10 +111,14 @@ impl HistoryStore {
                 }) {
                     let records = records.iter().map(|record| (&record.block, &record.field_roots));
                     let body = ChunkContents::from_records(request, records).encode();
-                    match require_valid(
-                        body.and_then(|it| anchor.verify_local_chunk(request, it.into())),
-                    ) {
-                        Ok(chunk) => self.put_chunk(&chunk)?,
+                    let is_signed = chunk_slots.start >= source.get_first_signed_slot();
+                    let chunk = body.and_then(|body| match is_signed {
+                        true => anchor.verify_local_chunk(request, body.into()),
+                        false => VerifiedChunk::restore(request, body.into()),
+                    });
+                    match require_valid(chunk) {
+                        Ok(chunk) if is_signed => self.put_chunk(&chunk)?,
+                        Ok(chunk) => self.put_records(chunk.get_records())?,
                         Err(_) => needed_slot = needed_slot.min(start_slot),
                     }
                 }

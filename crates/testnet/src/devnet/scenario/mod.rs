@@ -37,6 +37,8 @@ pub struct Scenario {
     pub history_slots: u64,
     /// Slots without blocks in the middle of each period of the history.
     pub history_gap_slots: u64,
+    /// Earlier slots of the generated history have only records.
+    pub history_block_slots: Option<u64>,
     pub slot_ms: u64,
     /// Length of the run, which starts at the history's tip.
     pub slots: u64,
@@ -111,6 +113,7 @@ impl Default for Scenario {
             validators: 8192,
             history_slots: 20_480,
             history_gap_slots: 0,
+            history_block_slots: None,
             slot_ms: 600,
             slots: 160,
             signatures: SignatureScheme::StandIn,

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use cassowary_testnet::bench::forward_sync::measure_forward_sync;
-use cassowary_types::SignatureScheme;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -11,9 +10,6 @@ use cassowary_types::SignatureScheme;
 pub struct Arguments {
     #[command(flatten)]
     network: super::backfill::Arguments,
-    /// `stand-in` or `bls`.
-    #[arg(long, value_name = "SCHEME", default_value_t = SignatureScheme::StandIn)]
-    signatures: SignatureScheme,
     /// Runs the nodes with another build, for a comparison.
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
@@ -23,7 +19,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let work_directory = arguments.network.create_work_directory()?;
     let mut options = arguments.network.build_options(work_directory.path());
-    options.scenario.signatures = arguments.signatures;
+    options.scenario.history_block_slots = None;
     let figures = measure_forward_sync(options, arguments.node_binary.as_deref()).await?;
     if arguments.network.json {
         println!("{}", serde_json::to_string(&figures)?);
