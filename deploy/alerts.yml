@@ -55,6 +55,28 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} lacks history and downloads none." }
+      - alert: CassowaryShareStalled
+        expr: >-
+          cassowary_history_missing_segments > 0
+          unless increase(cassowary_history_downloaded_bytes_total[1h]) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} finds no holder for {{ $value }} segments." }
+      - alert: CassowaryShareBelowStake
+        expr: cassowary_history_default_share > 1 / 64 and cassowary_history_share < cassowary_history_default_share
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "--history-share of {{ $labels.instance }} is lower than its stake implies." }
+      # The estimate follows single segments in the first hours after a start.
+      - alert: CassowaryDiskFilling
+        expr: cassowary_disk_remaining_days < 7
+        for: 3h
+        labels: { severity: warning }
+        annotations: { summary: "The disk of {{ $labels.instance }} reaches its reserve in {{ $value | humanize }} days." }
+      - alert: CassowaryDiskAtReserve
+        expr: cassowary_disk_at_reserve == 1
+        labels: { severity: critical }
+        annotations: { summary: "The disk of {{ $labels.instance }} is at its reserve, and its share has stopped growing." }
       - alert: CassowaryScheduleDiffers
         expr: sum without (cause) (cassowary_peers_other_schedule) > cassowary_peers / 2
         for: 15m

@@ -476,8 +476,35 @@ components:
         stored_finalized: { $ref: "#/components/schemas/OptionalCheckpoint" }
         history:
           type: object
-          required: [complete, blocks_complete, verified_ranges, verified_slot_count, anchor_slot, backfill]
+          required: [complete, blocks_complete, verified_ranges, verified_slot_count, anchor_slot, backfill,
+                     share, share_complete, segments, disk]
           properties:
+            share:
+              description: The decimal fraction of old blocks and payloads that the node keeps.
+              type: string
+            share_complete:
+              description: Like `complete`, with the recent blocks and every segment of the share.
+              type: boolean
+            segments:
+              type: object
+              required: [share_count, stored_count, missing_count, surplus_count]
+              properties:
+                share_count: { description: Finalized segments of the share., $ref: "#/components/schemas/Uint64" }
+                stored_count: { description: Those that are stored whole., $ref: "#/components/schemas/Uint64" }
+                missing_count: { description: Segments that are being fetched., $ref: "#/components/schemas/Uint64" }
+                surplus_count:
+                  description: Segments that are deleted once other nodes announce them.
+                  $ref: "#/components/schemas/Uint64"
+            disk:
+              description: The volume of the history directory. It is null before the node has a checkpoint.
+              type: [object, "null"]
+              required: [available_bytes, reserve_bytes, bytes_per_day, remaining_days, at_reserve]
+              properties:
+                available_bytes: { $ref: "#/components/schemas/Uint64" }
+                reserve_bytes: { $ref: "#/components/schemas/Uint64" }
+                bytes_per_day: { $ref: "#/components/schemas/Uint64" }
+                remaining_days: { description: Whole days until the reserve., $ref: "#/components/schemas/Uint64" }
+                at_reserve: { type: boolean }
             complete: { type: boolean }
             blocks_complete:
               description: Like `complete`, without payload bodies, which peers may no longer have.

@@ -65,6 +65,7 @@ test("follows the live chain, and recovers from an outage", async () => {
 
 test("shows backfill and no head before the node has caught up", async () => {
   const history = {
+    ...liveStatus.history,
     complete: false,
     verified_ranges: [["767", "1023"]],
     verified_slot_count: "257",
@@ -83,17 +84,20 @@ test("shows backfill and no head before the node has caught up", async () => {
   assert.deepEqual(problems, []);
 });
 
-test("shows isolation, validators that are not signing and missing payloads", async () => {
+test("shows isolation, validators that are not signing, missing payloads and a full disk", async () => {
+  const payloadBackfill = { ...backfill, missing_chunk_count: "0", missing_period_count: "0" };
+  const disk = { available_bytes: "7000000000", bytes_per_day: "20000000", remaining_days: "0", at_reserve: true };
   const status = {
     ...liveStatus,
     readiness: { state: "isolated", description: "no peer is connected" },
     validators: { count: "5", not_signing_count: "2", description: "the keys have no record" },
-    history: { ...liveStatus.history, complete: false, blocks_complete: true, backfill },
+    history: { ...liveStatus.history, complete: false, backfill: payloadBackfill, disk },
   };
   const [page, problems] = await openPage({ "/cassowary/v1/status": status });
   await page.locator("#state.bad").getByText("Isolated").waitFor();
   await page.getByText("2 validators not signing: the keys have no record").waitFor();
-  assert.match(await page.locator("#summary").innerText(), /slots? old.*7 payloads missing/s);
+  assert.match(await page.locator("#summary").innerText(), /slots? old.*7 payloads missing.*100%.*0 days.*7.0 GB/s);
+  await page.getByText("The disk is at its reserve").waitFor();
   assert.deepEqual(problems, []);
 });
 

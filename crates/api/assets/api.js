@@ -9,7 +9,12 @@
  *   bytes_per_second: string, remaining_seconds: string | null }} Backfill
  * @typedef {{ complete: boolean, blocks_complete: boolean,
  *   verified_ranges: [string, string][], verified_slot_count: string,
- *   anchor_slot: string | null, backfill: Backfill }} HistoryStatus
+ *   anchor_slot: string | null, backfill: Backfill, share: string, share_complete: boolean,
+ *   segments: Segments, disk: Disk | null }} HistoryStatus
+ * @typedef {{ share_count: string, stored_count: string, missing_count: string,
+ *   surplus_count: string }} Segments
+ * @typedef {{ available_bytes: string, bytes_per_day: string, remaining_days: string,
+ *   at_reserve: boolean }} Disk
  * @typedef {"waiting_for_checkpoint" | "catching_up" | "isolated" | "stalled" | "synced"} NodeState
  * @typedef {{ readiness: { state: NodeState, description: string }, clock_slot: string,
  *   head: Head | null, justified: Checkpoint | null, finalized: Checkpoint | null,

@@ -49,26 +49,46 @@ function createTile(label, value, ...details) {
 }
 
 /** @type {(history: HistoryStatus) => HTMLElement} */
-function createHistoryTile({
-  complete,
-  blocks_complete,
-  verified_slot_count,
-  anchor_slot,
-  backfill,
-}) {
-  if (anchor_slot === null) return createTile("History", "–", "no checkpoint yet");
+function createRecordTile({ complete, verified_slot_count, anchor_slot, backfill }) {
+  if (anchor_slot === null) return createTile("Records", "–", "no checkpoint yet");
   const detail = `${formatCount(verified_slot_count, "slot")} verified`;
-  if (complete) return createTile("History", "Complete", detail);
-  if (blocks_complete)
+  if (complete) return createTile("Records", "Complete", detail);
+  if (Number(backfill.missing_chunk_count) + Number(backfill.missing_period_count) === 0)
     return createTile(
-      "History",
-      "Blocks only",
+      "Records",
+      "100%",
       `${formatCount(backfill.missing_payload_count, "payload")} missing`,
     );
   const verifiedCount = Number(verified_slot_count);
   const slotCount = verifiedCount + SLOTS_PER_CHUNK * Number(backfill.missing_chunk_count);
   const percent = Math.min(99, Math.floor((100 * verifiedCount) / Math.max(1, slotCount)));
-  return createTile("History", `${percent}%`, detail);
+  return createTile("Records", `${percent}%`, detail);
+}
+
+/** @type {(history: HistoryStatus) => HTMLElement} */
+function createShareTile({ share, share_complete, segments }) {
+  const stored = `${formatInteger(segments.stored_count)} of ${formatCount(segments.share_count, "segment")}`;
+  const details = [stored, share_complete ? "complete" : "incomplete"];
+  if (Number(segments.surplus_count) > 0)
+    details.push(`${formatInteger(segments.surplus_count)} await other holders`);
+  return createTile("History share", `${Number((100 * Number(share)).toPrecision(3))}%`, ...details);
+}
+
+/** @type {(byteCount: string) => string} */
+const formatBytes = (byteCount) =>
+  Number(byteCount) < 1e9
+    ? `${Math.round(Number(byteCount) / 1e6)} MB`
+    : `${(Number(byteCount) / 1e9).toFixed(1)} GB`;
+
+/** @type {(history: HistoryStatus) => HTMLElement} */
+function createDiskTile({ disk }) {
+  if (!disk) return createTile("Disk left", "–");
+  return createTile(
+    "Disk left",
+    formatCount(disk.remaining_days, "day"),
+    `${formatBytes(disk.available_bytes)} free`,
+    `${formatBytes(disk.bytes_per_day)} a day`,
+  );
 }
 
 /** @type {(status: Status, checkpoint: Checkpoint) => number} */
@@ -91,6 +111,11 @@ function createNotices(status) {
     ]);
   if (history.anchor_slot !== null && !history.complete)
     notices.push(["verified", describeBackfill(history)]);
+  if (history.disk?.at_reserve)
+    notices.push([
+      "bad",
+      "The disk is at its reserve: the node keeps only the new segments that no other nodes announce",
+    ]);
   return notices.map(([className, text]) => createHtml("p", { class: className }, text));
 }
 
@@ -122,7 +147,9 @@ export function showSummary(status) {
       status.finalized,
       stored_finalized ? `${formatInteger(stored_finalized.epoch)} on disk` : "",
     ),
-    createHistoryTile(status.history),
+    createRecordTile(status.history),
+    createShareTile(status.history),
+    createDiskTile(status.history),
     createTile(
       "Validators signing",
       formatInteger(signingCount),

@@ -145,6 +145,47 @@ pub struct HistoryStatus {
     pub anchor_slot: Option<Slot>,
     #[serde(default)]
     pub backfill: BackfillStatus,
+    /// The decimal fraction of old blocks and payloads that the node keeps.
+    #[serde(default)]
+    pub share: String,
+    /// Whether `complete` holds, and the recent blocks and every segment of the share are stored.
+    #[serde(default)]
+    pub share_complete: bool,
+    #[serde(default)]
+    pub segments: SegmentStatus,
+    #[serde(default)]
+    pub disk: Option<DiskStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentStatus {
+    /// The finalized segments of the share.
+    #[serde(with = "quoted_u64")]
+    pub share_count: u64,
+    /// Those of them that are stored whole.
+    #[serde(with = "quoted_u64")]
+    pub stored_count: u64,
+    /// The segments of which blocks or old payloads are being fetched.
+    #[serde(with = "quoted_u64")]
+    pub missing_count: u64,
+    /// The stored segments that are deleted once other nodes announce them.
+    #[serde(with = "quoted_u64")]
+    pub surplus_count: u64,
+}
+
+/// The volume of the history directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    #[serde(with = "quoted_u64")]
+    pub available_bytes: u64,
+    #[serde(with = "quoted_u64")]
+    pub reserve_bytes: u64,
+    #[serde(with = "quoted_u64")]
+    pub bytes_per_day: u64,
+    /// Whole days until the reserve, at that rate.
+    #[serde(with = "quoted_u64")]
+    pub remaining_days: u64,
+    pub at_reserve: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

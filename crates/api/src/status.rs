@@ -12,7 +12,8 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{NetworkConfig, SignatureScheme, Slot, read_system_time};
 
 use crate::schema::{
-    BackfillStatus, HistoryStatus, NodeState, ReadinessStatus, Status, ValidatorStatus,
+    BackfillStatus, DiskStatus, HistoryStatus, NodeState, ReadinessStatus, SegmentStatus, Status,
+    ValidatorStatus,
 };
 use crate::{ApiContext, ChainStatus};
 
@@ -94,6 +95,24 @@ impl StatusReader {
             verified_slot_count: verified_ranges.iter().map(|(first, last)| last - first + 1).sum(),
             anchor_slot: coverage.get_anchor_header().map(|header| header.slot),
             verified_ranges,
+            share: coverage.get_share().to_string(),
+            share_complete: progress.share.is_complete
+                && progress.share.share == coverage.get_share()
+                && coverage.is_complete()
+                && coverage.are_blocks_complete(),
+            segments: SegmentStatus {
+                share_count: progress.share.segment_count,
+                stored_count: progress.share.stored_segment_count,
+                missing_count: progress.share.missing_segment_count,
+                surplus_count: progress.share.surplus_segment_count,
+            },
+            disk: progress.share.disk.map(|disk| DiskStatus {
+                available_bytes: disk.space.available_bytes,
+                reserve_bytes: disk.space.get_reserve_bytes(),
+                bytes_per_day: disk.bytes_per_day,
+                remaining_days: disk.get_remaining_days() as u64,
+                at_reserve: progress.share.is_at_reserve,
+            }),
             backfill: BackfillStatus {
                 missing_chunk_count: progress.missing_chunk_count,
                 missing_period_count: progress.missing_period_count,

@@ -264,6 +264,7 @@ impl Driver for HeadChannels {
         let time = read_system_time();
         for event in events {
             if let ChainEvent::Finalized(anchor) = &event {
+                self.history.set_validators(&node.get_key_list().indices);
                 self.history.set_finalized(anchor.clone());
                 resize_memory_budget(anchor.state.get_validator_count());
             }

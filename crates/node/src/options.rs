@@ -9,7 +9,7 @@ use cassowary_keystore::Password;
 #[cfg(feature = "testing")]
 use cassowary_network::Channel;
 use cassowary_network::PeerAddress;
-use cassowary_storage::{Disk, OsDisk, PayloadRetention};
+use cassowary_storage::{Disk, OsDisk, RetentionOptions};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp, read_system_time};
 
 use crate::NodeError;
@@ -42,10 +42,7 @@ pub struct NodeOptions {
     pub advertised_address: Option<PeerAddress>,
     pub api_address: SocketAddr,
     pub api_allowed_origins: Vec<AllowedOrigin>,
-    /// Slots of blocks to backfill. `None` is all.
-    pub history_slots: Option<u64>,
-    /// `None` keeps the value that the data directory stores.
-    pub payload_retention: Option<PayloadRetention>,
+    pub retention: RetentionOptions,
     /// Serves the state of every finalized slot. It is off because only explorers need that, and it costs a replay
     /// of the whole chain and the disk space of all blocks. See `journal/state-archive.md`.
     pub has_state_archive: bool,
@@ -86,6 +83,9 @@ pub struct Environment {
     /// The validators neither propose nor vote in these slots.
     #[cfg(feature = "testing")]
     pub paused_slots: Vec<std::ops::Range<cassowary_types::Slot>>,
+    /// See `HistoryOptions::history_slots`.
+    #[cfg(feature = "testing")]
+    pub history_slots: Option<u64>,
     /// Makes the node keep signing although another node runs its keys.
     #[cfg(feature = "testing")]
     pub allows_duplicate_keys: bool,
@@ -119,6 +119,8 @@ impl Default for Environment {
             paused_slots: Vec::new(),
             #[cfg(feature = "testing")]
             allows_duplicate_keys: false,
+            #[cfg(feature = "testing")]
+            history_slots: None,
             #[cfg(feature = "testing")]
             wrap_live_channel: Box::new(|channel| channel),
             #[cfg(feature = "testing")]

@@ -11,12 +11,12 @@ use cassowary_api::{
     ApiContext, ChainStatus, EventSender, Query, StatusReader, create_event_queue,
 };
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
-use cassowary_network::{Channel, Network, NetworkOptions, PeerAddress};
+use cassowary_network::{Channel, Network, NetworkOptions, PeerAddress, derive_peer_id};
 use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::{Node, StartOptions};
 use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryReader, HistoryStore,
-    KeyStore, PayloadRetention, SnapshotStore,
+    KeyStore, SnapshotStore,
 };
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
 use cassowary_types::{NetworkConfig, SignatureScheme, get_epoch};
@@ -24,7 +24,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
 use crate::head_loop::{HeadChannels, HeadLoop};
-use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
+use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores, LocalStake};
 use crate::join::Join;
 use crate::key_cache::start_caching_keys;
 use crate::keys_directory::open_keys_directory;
@@ -49,9 +49,11 @@ fn open_stores(
     let (chain_disk, history_disk) = (open_disk(CHAIN_DIRECTORY)?, open_disk(HISTORY_DIRECTORY)?);
     // On a full disk, the stores need the space that a lower retention frees.
     let payload_retention =
-        PayloadRetention::apply(&*history_disk, genesis_root, options.payload_retention)?;
+        options.retention.apply(&*history_disk, genesis_root, rand::random())?;
+    let history_options = HistoryOptions { history_slots: None, payload_retention };
+    #[cfg(feature = "testing")]
     let history_options =
-        HistoryOptions { history_slots: options.history_slots, payload_retention };
+        HistoryOptions { history_slots: environment.history_slots, ..history_options };
     let mut history = HistoryStore::open(history_disk.clone(), genesis_root, history_options)?;
     let payloads = history.get_payload_store().clone();
     let chain = ChainStore::open_with_payloads(chain_disk, &options.config, payloads)?;
@@ -261,6 +263,10 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         stores,
         channels.history,
     )?;
+    history.set_local_stake(LocalStake {
+        node: derive_peer_id(keys.get_node_key()),
+        indices: [].into(),
+    });
     log_start(&config, &network, listener.local_addr()?, &keys);
     let (context, api) = create_api_context(
         &options,
@@ -311,6 +317,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }
+        history.set_validators(&node.get_key_list().indices);
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
         let mut channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender);
         let signer = options.signer.clone().map(|signer| SignerLink::start(signer, config.clone()));

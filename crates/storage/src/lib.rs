@@ -18,7 +18,7 @@ pub use chain::{
 #[cfg(feature = "testing")]
 pub use disk::MemoryDisk;
 pub use disk::{
-    Disk, DiskFile, DiskJob, FileMetadata, JobQueue, OsDisk, create_directory_durably,
+    Disk, DiskFile, DiskJob, DiskSpace, FileMetadata, JobQueue, OsDisk, create_directory_durably,
     read_from_page_cache, sync_parent_directory,
 };
 pub use error::StorageError;

@@ -11,7 +11,7 @@ use cassowary_network::limits::DEFAULT_TARGET_PEER_COUNT;
 use cassowary_node::history::DownloadOrder;
 use cassowary_node::signer::{SignerLinkOptions, SignerToken};
 use cassowary_node::{CheckpointSource, Environment, NodeOptions, run_node};
-use cassowary_storage::PayloadRetention;
+use cassowary_storage::{Retention, RetentionOptions, ShareOption};
 use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
 
 use crate::password_file::KeysPassword;
@@ -95,13 +95,21 @@ pub struct Arguments {
     /// The node dials until it has this many peers, and accepts three times as many.
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_TARGET_PEER_COUNT, value_parser = clap::value_parser!(u16).range(1..=256))]
     target_peers: u16,
-    /// Slots of blocks to backfill before the checkpoint.
-    #[arg(long, value_name = "SLOTS|all", default_value = "all")]
-    history_slots: SlotCount,
-    /// Slots before the finalized checkpoint whose payloads are backfilled and kept. `auto` keeps
-    /// all and backfills recent ones. Default: the data directory's last value, at first `auto`.
+    /// Has no effect: every node verifies all records, and keeps old blocks by its share.
+    #[arg(long, value_name = "SLOTS|all", hide = true)]
+    history_slots: Option<SlotCount>,
+    /// The fraction of old blocks and payloads that the node keeps, from 0 to 1. `auto` rises with its stake, and
+    /// never falls. Default: the data directory's last value, at first `auto`.
+    #[arg(long, value_name = "FRACTION|auto")]
+    history_share: Option<ShareOption>,
+    /// Slots before the finalized checkpoint whose blocks are kept besides the share, and at least those of the
+    /// served checkpoints. Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
-    payload_retention: Option<PayloadRetention>,
+    block_retention: Option<Retention>,
+    /// The same for payloads. `auto` keeps 8,192 slots, and deletes older ones only once other nodes announce them.
+    /// Default: the data directory's last value, at first `auto`.
+    #[arg(long, value_name = "SLOTS|all|auto")]
+    payload_retention: Option<Retention>,
     /// Serves the validators, balances and committees of every finalized slot. It needs `genesis.ssz`, and
     /// keeps all blocks.
     #[arg(long)]
@@ -134,11 +142,16 @@ impl Arguments {
             );
         }
         ensure!(
-            !self.state_archive || self.history_slots.0.is_none(),
-            "--state-archive needs every block, so it excludes --history-slots"
+            !self.state_archive || self.block_retention.is_none_or(|it| it == Retention::All),
+            "--state-archive needs every block, so --block-retention must be `all`"
         );
         let signer_token =
             self.signer_token_file.as_deref().map(SignerToken::read_file).transpose()?;
+        if self.history_slots.is_some_and(|it| it.0.is_some()) {
+            tracing::warn!(
+                "--history-slots has no effect; --history-share and --block-retention limit the history"
+            );
+        }
         Ok(NodeOptions {
             config: NetworkConfig::load(&self.network)?,
             genesis_file: self.network.parent().unwrap_or(Path::new(".")).join(GENESIS_FILE),
@@ -160,8 +173,13 @@ impl Arguments {
             advertised_address: self.advertise,
             api_address: self.api,
             api_allowed_origins: self.api_allowed_origins,
-            history_slots: self.history_slots.0,
-            payload_retention: self.payload_retention,
+            retention: RetentionOptions {
+                share: self.history_share,
+                block_retention: self
+                    .block_retention
+                    .or(self.state_archive.then_some(Retention::All)),
+                payload_retention: self.payload_retention,
+            },
             has_state_archive: self.state_archive,
             download_order: match self.backfill_order {
                 BackfillOrder::RarestFirst => DownloadOrder::RarestFirst,

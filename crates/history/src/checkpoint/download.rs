@@ -43,7 +43,7 @@ pub enum CheckpointError {
     Conflicting { checkpoint: Checkpoint, peer_count: usize },
     #[error(
         "checkpoint {checkpoint} is older than peers keep ({peer_count} asked): they serve their \
-         trust period, and at least 256 epochs; use a newer checkpoint or a state file"
+         trust period, and at least 2,048 epochs; use a newer checkpoint or a state file"
     )]
     Expired { checkpoint: Checkpoint, peer_count: usize },
     #[error("checkpoint {checkpoint} is not a checkpoint of this network: {cause}")]

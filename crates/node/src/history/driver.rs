@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use cassowary_network::Channel;
 use cassowary_protocol::history::{
-    HistoryProgress, HistoryService, JobContext, Output, RootRequest, SchedulerOptions,
+    HistoryProgress, HistoryService, JobContext, LocalStake, Output, RootRequest, SchedulerOptions,
 };
 use cassowary_state::Anchor;
 use cassowary_storage::StorageError;
@@ -23,6 +23,7 @@ const MAX_EVENT_BATCH: usize = 64;
 pub(super) struct Channels {
     pub network: Channel,
     pub finalized: watch::Receiver<Option<Anchor>>,
+    pub stake: watch::Receiver<Option<LocalStake>>,
     pub prioritized_slots: mpsc::Receiver<Slot>,
     pub prioritized_roots: mpsc::Receiver<RootRequest>,
     pub checkpoint_requests: mpsc::Receiver<CheckpointRequest>,
@@ -105,6 +106,7 @@ async fn run_service(
                     return Ok(());
                 }
                 if let Some(anchor) = channels.finalized.borrow_and_update().clone() {
+                    service.set_local_stake(channels.stake.borrow().clone());
                     service.set_finalized(anchor);
                 }
             }

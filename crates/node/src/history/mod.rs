@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use cassowary_network::Channel;
 use cassowary_protocol::history::JobContext;
+pub use cassowary_protocol::history::LocalStake;
 pub use cassowary_protocol::history::{
     CheckpointError, DownloadOrder, HistoryProgress, HistoryStores, RootRequest,
 };
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::StorageError;
-use cassowary_types::{Checkpoint, NetworkConfig, Slot};
+use cassowary_types::{Checkpoint, NetworkConfig, Slot, ValidatorIndex};
 use tokio::sync::{mpsc, oneshot, watch};
 
 /// Slots that clients asked for and that the service has not read yet. Further ones are dropped.
@@ -56,6 +57,7 @@ struct CheckpointRequest {
 pub struct HistoryHandle {
     pub(crate) context: Arc<JobContext>,
     finalized: watch::Sender<Option<Anchor>>,
+    stake: watch::Sender<Option<LocalStake>>,
     prioritized_slots: mpsc::Sender<Slot>,
     prioritized_roots: mpsc::Sender<RootRequest>,
     checkpoint_requests: mpsc::Sender<CheckpointRequest>,
@@ -73,6 +75,7 @@ impl HistoryHandle {
         network: Channel,
     ) -> std::io::Result<Self> {
         let (finalized, finalized_receiver) = watch::channel(None);
+        let (stake, stake_receiver) = watch::channel(None);
         let (prioritized_slots, slot_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_SLOTS);
         let (prioritized_roots, root_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_ROOTS);
         let (checkpoint_requests, request_receiver) = mpsc::channel(1);
@@ -81,6 +84,7 @@ impl HistoryHandle {
         let channels = driver::Channels {
             network,
             finalized: finalized_receiver,
+            stake: stake_receiver,
             prioritized_slots: slot_receiver,
             prioritized_roots: root_receiver,
             checkpoint_requests: request_receiver,
@@ -92,6 +96,7 @@ impl HistoryHandle {
         Ok(Self {
             context,
             finalized,
+            stake,
             prioritized_slots,
             prioritized_roots,
             checkpoint_requests,
@@ -130,6 +135,17 @@ impl HistoryHandle {
     /// and calls its `reclaim_space`.
     pub fn set_finalized(&self, anchor: Anchor) {
         self.finalized.send_replace(Some(anchor));
+    }
+
+    /// Names the node and its first validators, whose stake each later `set_finalized` counts for the share.
+    pub fn set_local_stake(&self, stake: LocalStake) {
+        self.stake.send_replace(Some(stake));
+    }
+
+    /// Replaces the validators of `set_local_stake`.
+    pub fn set_validators(&self, indices: &Arc<[ValidatorIndex]>) {
+        self.stake
+            .send_modify(|stake| stake.iter_mut().for_each(|it| it.indices = indices.clone()));
     }
 
     /// The service fetches first what is missing of each slot that is sent to the result.

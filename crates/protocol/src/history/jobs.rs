@@ -9,7 +9,7 @@ use cassowary_history::messages::HistoryQuery;
 use cassowary_history::{
     HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod, VerifiedRecords, VerifyError,
 };
-use cassowary_state::Anchor;
+use cassowary_state::{Anchor, Registry};
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryReader, HistoryStore, SnapshotStore, StorageError,
 };
@@ -20,8 +20,10 @@ use cassowary_types::{
 };
 use parking_lot::Mutex;
 
+use super::older_states::MissingSnapshot;
 use super::replay::{ReplayBase, ReplayResult};
 use super::scrubber::SCRUB_STEP_BYTES;
+use super::shares::{ShareOutcome, ShareTask};
 
 pub struct HistoryStores {
     pub history: HistoryStore,
@@ -33,7 +35,7 @@ pub struct HistoryStores {
 /// What jobs work on. Any number of threads may share it.
 pub struct JobContext {
     pub(super) config: NetworkConfig,
-    /// The service runs one write job at a time, so no job waits for this lock.
+    /// The service runs one write job at a time, so only a `ShareTask` competes for this lock.
     store: Mutex<HistoryStore>,
     pub(crate) reader: HistoryReader,
     pub(super) snapshots: SnapshotStore,
@@ -89,6 +91,8 @@ pub(super) enum Task {
     WriteSnapshot { checkpoint: Checkpoint, base: ReplayBase },
     AdvanceSnapshot { epoch: Epoch, finalized: Anchor },
     Scrub { start_slot: Slot },
+    FindMissingSnapshot { finalized: Anchor, skipped_count: usize },
+    UpdateShare(ShareTask),
 }
 
 pub(super) struct Written {
@@ -118,6 +122,11 @@ pub(super) enum Outcome {
     },
     Replayed(ReplayResult),
     SnapshotWritten(Result<(), StorageError>),
+    MissingSnapshot {
+        missing: Option<MissingSnapshot>,
+        registry: Arc<Registry>,
+    },
+    ShareUpdated(Result<ShareOutcome, StorageError>),
     Scrubbed {
         next_slot: Option<Slot>,
     },
@@ -140,6 +149,11 @@ impl Job {
                 let result = anchor.map(|anchor| context.snapshots.record_finalized(&anchor));
                 Outcome::SnapshotWritten(result.unwrap_or(Ok(())))
             }
+            Task::FindMissingSnapshot { finalized, skipped_count } => Outcome::MissingSnapshot {
+                missing: context.find_missing_snapshot(&finalized, skipped_count),
+                registry: finalized.state.get_registry().clone(),
+            },
+            Task::UpdateShare(task) => Outcome::ShareUpdated(task.run(&context.store)),
             Task::Scrub { start_slot } => {
                 let next_slot = (context.reader.scrub(start_slot, SCRUB_STEP_BYTES)).inspect_err(
                     |error| tracing::warn!(%error, start_slot, "cannot scrub history"),

@@ -7,7 +7,9 @@
 mod backfill;
 mod coverage;
 mod deadlines;
+mod disk_forecast;
 mod header_lookup;
+mod holder_searches;
 mod holders;
 mod jobs;
 mod link;
@@ -18,6 +20,7 @@ mod replay;
 mod root_queue;
 mod scrubber;
 mod server;
+mod shares;
 mod states;
 
 use std::collections::BTreeSet;
@@ -43,18 +46,22 @@ pub use root_queue::RootRequest;
 use self::backfill::Backfill;
 pub use self::coverage::build_availability;
 use self::deadlines::RequestDeadlines;
+pub use self::disk_forecast::DiskForecast;
 use self::header_lookup::HeaderLookups;
+pub use self::holder_searches::SearchPlanner;
 pub use self::holders::Holders;
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
 use self::jobs::{Outcome, Task};
 use self::link::LinkDownload;
-use self::older_states::find_missing_snapshot;
+use self::older_states::{MissingSnapshot, SnapshotPlanner};
 pub use self::outbox::Output;
 use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 pub use self::progress::HistoryProgress;
 use self::replay::ReplayBase;
 use self::scrubber::Scrubber;
 use self::server::Server;
+use self::shares::Shares;
+pub use self::shares::{LocalStake, MIN_ANNOUNCED_COPIES, ShareStatus};
 
 // Checkpoint pieces have no size notice, so each must fit the scheduler's default response limit.
 const _: () = assert!(MAX_PIECE_BYTES <= DEFAULT_RESPONSE_BYTES);
@@ -71,13 +78,14 @@ pub struct HistoryService {
     download: Option<CheckpointDownload>,
     /// Whether `download` is for a snapshot, and not for the caller.
     is_snapshot_download: bool,
+    /// Whether a job looks for a missing snapshot, or writes one.
     is_writing_snapshot: bool,
-    /// The finalized anchor, until `add_older_snapshot` has taken its step.
-    unplanned_anchor: Option<Anchor>,
+    snapshot_planner: SnapshotPlanner,
     backfill: Backfill,
     header_lookups: HeaderLookups,
     server: Server,
     scrubber: Scrubber,
+    shares: Shares,
     deadline: Option<Timestamp>,
 }
 
@@ -87,7 +95,8 @@ impl HistoryService {
             backfill: Backfill::new(context.reader.clone(), options),
             header_lookups: HeaderLookups::default(),
             server: Server::new(context.snapshots.clone()),
-            scrubber: Scrubber::default(),
+            scrubber: Scrubber::new(options.seed),
+            shares: Shares::default(),
             context,
             options,
             peers: BTreeSet::new(),
@@ -97,7 +106,7 @@ impl HistoryService {
             download: None,
             is_snapshot_download: false,
             is_writing_snapshot: false,
-            unplanned_anchor: None,
+            snapshot_planner: SnapshotPlanner::default(),
             deadline: None,
         }
     }
@@ -145,26 +154,45 @@ impl HistoryService {
         self.outbox.push(Output::Checkpoint(Ok(link.anchor)));
     }
 
+    /// Sets the validators whose stake the next `set_finalized` counts for the share.
+    pub fn set_local_stake(&mut self, stake: Option<LocalStake>) {
+        self.shares.stake = stake;
+    }
+
     /// Reports the anchor that the chain store has durably finalized.
     pub fn set_finalized(&mut self, anchor: Anchor) {
         self.server.uploads.set_validator_count(anchor.state.get_validator_count());
         self.server.states.set_finalized(anchor.clone());
         self.backfill.set_finalized(anchor.clone());
-        self.scrubber.request_step();
-        self.unplanned_anchor = Some(anchor);
+        self.scrubber.request_steps();
+        self.shares.set_finalized(&anchor, &self.context.config);
+        self.snapshot_planner.finalized = Some(anchor);
     }
 
-    fn add_older_snapshot(&mut self, now: Timestamp) {
-        let Some(finalized) = self.unplanned_anchor.take() else { return };
-        if self.is_writing_snapshot || (self.download.is_some() && !self.is_snapshot_download) {
-            return;
+    fn is_downloading_anchor(&self) -> bool {
+        self.download.is_some() && !self.is_snapshot_download
+    }
+
+    fn plan_older_snapshot(&mut self) {
+        let Some(task) = self.snapshot_planner.take_task() else { return };
+        if !self.is_writing_snapshot && self.context.reader.get_coverage().are_records_complete() {
+            self.is_writing_snapshot = true;
+            self.outbox.start_job(task);
         }
-        let coverage = self.context.reader.get_coverage();
-        match find_missing_snapshot(&finalized, &self.context.snapshots, &coverage) {
+    }
+
+    fn add_older_snapshot(
+        &mut self,
+        missing: Option<MissingSnapshot>,
+        registry: Arc<Registry>,
+        now: Timestamp,
+    ) {
+        self.is_writing_snapshot = false;
+        match missing {
+            _ if self.is_downloading_anchor() => {}
             Some((checkpoint, Some(base))) => self.write_snapshot(checkpoint, base),
             Some((checkpoint, None)) => {
                 if self.download.as_ref().is_none_or(|it| it.get_checkpoint() != checkpoint) {
-                    let registry = finalized.state.get_registry().clone();
                     self.download_checkpoint(checkpoint, Some(registry), now);
                     self.is_snapshot_download = true;
                 }
@@ -192,7 +220,7 @@ impl HistoryService {
     }
 
     pub fn get_progress(&self) -> HistoryProgress {
-        self.backfill.get_progress()
+        HistoryProgress { share: self.shares.get_status(), ..self.backfill.get_progress() }
     }
 
     /// Returns when `poll_outputs` must be called if no input arrives. `None` while idle.
@@ -213,6 +241,7 @@ impl HistoryService {
             NetworkEvent::PeerShare { peer, record, is_listening } => {
                 if self.peers.contains(&peer) {
                     self.holders.set_record(peer, record, is_listening);
+                    self.shares.handle_new_holder();
                 }
             }
             // The last requests of a banned peer must leave no record.
@@ -316,6 +345,13 @@ impl HistoryService {
             Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox),
             Outcome::Replayed(result) => self.server.states.handle_replayed(result, now),
             Outcome::Scrubbed { next_slot } => self.scrubber.finish_step(next_slot),
+            Outcome::ShareUpdated(result) => {
+                let received_bytes = self.backfill.get_progress().downloaded_bytes;
+                self.shares.handle_outcome(result?, received_bytes, &self.context.config, now)
+            }
+            Outcome::MissingSnapshot { missing, registry } => {
+                self.add_older_snapshot(missing, registry, now)
+            }
             Outcome::SnapshotWritten(result) => {
                 self.is_writing_snapshot = false;
                 result?
@@ -331,15 +367,27 @@ impl HistoryService {
             let result = Err(RequestError::Timeout);
             self.handle_network_event(NetworkEvent::Response { id, peer, result }, now);
         }
-        self.add_older_snapshot(now);
+        self.plan_older_snapshot();
         self.poll_checkpoint_download(now);
         self.poll_link_download(now);
         self.backfill.poll(&mut self.outbox, now);
+        let received_bytes = self.backfill.get_progress().downloaded_bytes;
+        self.shares.poll(
+            &self.context.reader,
+            &self.holders,
+            received_bytes,
+            &mut self.outbox,
+            now,
+        );
         self.scrubber.poll(&self.context.reader, &mut self.outbox);
         self.server.poll(self.backfill.get_availability(), &mut self.outbox, now);
         let download_deadline = self.download.as_ref().and_then(|it| it.scheduler.get_deadline());
-        let deadlines =
-            [download_deadline, self.backfill.get_deadline(), self.server.get_deadline()];
+        let deadlines = [
+            download_deadline,
+            self.backfill.get_deadline(),
+            self.server.get_deadline(),
+            self.shares.get_deadline(&self.context.reader),
+        ];
         let outputs = self.outbox.take_outputs();
         for output in &outputs {
             if let Output::Command(NetworkCommand::Request(request)) = output {
@@ -384,7 +432,7 @@ impl HistoryService {
                     self.server.states.set_finalized(anchor.clone());
                     self.download_link(anchor, now);
                 }
-                Err(_) if self.is_snapshot_download => {}
+                Err(_) if self.is_snapshot_download => self.snapshot_planner.record_refusal(),
                 Err(error) => self.outbox.push(Output::Checkpoint(Err(error))),
             }
             return;

@@ -6,6 +6,8 @@ use std::time::Duration;
 use cassowary_history::backfill::ItemKind;
 use cassowary_types::Timestamp;
 
+use super::ShareStatus;
+
 /// The rate covers the responses of this time. Without any, nothing arrives.
 const RATE_DURATION: Duration = Duration::from_secs(20);
 /// Responses within this time share a sample, which bounds the number of samples.
@@ -35,6 +37,7 @@ pub struct HistoryProgress {
     /// From that rate and the mean size of each kind of item. `None` while nothing arrives, or the
     /// size of the missing payloads is unknown.
     pub estimated_remaining_time: Option<Duration>,
+    pub share: ShareStatus,
 }
 
 #[derive(Default)]

@@ -50,7 +50,7 @@ impl JobContext {
         self.replay(Checkpoint { epoch, root }, base)
     }
 
-    fn read_checkpoint_root(&self, epoch: Epoch) -> Option<Root> {
+    pub(super) fn read_checkpoint_root(&self, epoch: Epoch) -> Option<Root> {
         Some(self.reader.get_record(get_start_slot(epoch), None).ok()?.header.tree_hash_root())
     }
 

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use super::{BLOCK_BYTES, Disk, DiskFile, FileMetadata};
+use super::{BLOCK_BYTES, Disk, DiskFile, DiskSpace, FileMetadata};
 
 #[derive(Debug)]
 pub struct MemoryDisk {
     files: Mutex<BTreeMap<String, Arc<MemoryFile>>>,
+    space: Mutex<Option<DiskSpace>>,
     remaining_write_count: Arc<AtomicU64>,
     call_count: Arc<AtomicU64>,
 }
@@ -39,6 +40,7 @@ impl Default for MemoryDisk {
     fn default() -> Self {
         Self {
             files: Mutex::default(),
+            space: Mutex::default(),
             remaining_write_count: Arc::new(u64::MAX.into()),
             call_count: Arc::default(),
         }
@@ -89,6 +91,11 @@ impl MemoryDisk {
         self.remaining_write_count.store(write_count, Ordering::Relaxed);
     }
 
+    /// Sets what `measure_space` returns. It limits no write.
+    pub fn set_space(&self, space: DiskSpace) {
+        *self.space.lock() = Some(space);
+    }
+
     pub fn get_remaining_write_count(&self) -> u64 {
         self.remaining_write_count.load(Ordering::Relaxed)
     }
@@ -116,6 +123,10 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn measure_space(&self) -> io::Result<Option<DiskSpace>> {
+        Ok(*self.space.lock())
+    }
+
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         self.call_count.fetch_add(1, Ordering::Relaxed);
         let mut files = self.files.lock();

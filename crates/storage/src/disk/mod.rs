@@ -4,6 +4,7 @@ mod job;
 #[cfg(feature = "testing")]
 mod memory;
 mod os;
+mod space;
 
 use std::fmt::Debug;
 use std::io;
@@ -13,6 +14,7 @@ pub use job::{DiskJob, JobQueue};
 #[cfg(feature = "testing")]
 pub use memory::MemoryDisk;
 pub use os::{OsDisk, create_directory_durably, read_from_page_cache, sync_parent_directory};
+pub use space::DiskSpace;
 
 /// The block size of the file system. A write to a part of a block reads the block first, and so
 /// fails if the block is unreadable. A write of the whole block replaces it.
@@ -39,6 +41,11 @@ pub trait Disk: Debug + Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Returns the file names in sorted order.
     fn list_files(&self) -> io::Result<Vec<String>>;
+
+    /// Returns the space of the directory's volume, if it has a limit.
+    fn measure_space(&self) -> io::Result<Option<DiskSpace>> {
+        Ok(None)
+    }
 }
 
 /// What the file system records about a file. The times are in nanoseconds since the Unix epoch.

@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use rustix::io::Errno;
 
-use super::{Disk, DiskFile, FileMetadata};
+use super::{Disk, DiskFile, DiskSpace, FileMetadata};
 
 /// The errors of a sync of a directory that is unreadable or on a read-only file system.
 const UNSYNCABLE_KINDS: [io::ErrorKind; 3] = [
@@ -169,6 +169,14 @@ impl Disk for OsDisk {
             .collect::<io::Result<Vec<_>>>()?;
         names.sort();
         Ok(names)
+    }
+
+    fn measure_space(&self) -> io::Result<Option<DiskSpace>> {
+        let volume =
+            name_path(rustix::fs::fstatvfs(&self.directory).map_err(Into::into), &self.path)?;
+        let [total_bytes, available_bytes] =
+            [volume.f_blocks, volume.f_bavail].map(|it| it.saturating_mul(volume.f_frsize));
+        Ok((total_bytes > 0).then_some(DiskSpace { total_bytes, available_bytes }))
     }
 }
 

@@ -13,6 +13,7 @@ use super::keys::{KEYS_FILE, restore_anchor};
 use super::manifest::{Item, Location, Part};
 use super::metadata::Metadata;
 use super::retention::RETENTION_FILE;
+use super::share_policy::SHARE_FILES;
 use super::snapshot::Snapshot;
 use super::{HistoryCoverage, HistoryError, HistoryOptions, HistoryStore, accept_unavailable};
 use crate::{Disk, PayloadStore, StorageError};
@@ -33,8 +34,9 @@ pub struct AuditReport {
 
 /// Passes every stored item through its verifier, and withdraws those that fail.
 pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
+    let is_setting = |name: &str| name == RETENTION_FILE || SHARE_FILES.contains(&name);
     let mut byte_count = 0;
-    for name in disk.list_files()?.into_iter().filter(|name| name != RETENTION_FILE) {
+    for name in disk.list_files()?.into_iter().filter(|name| !is_setting(name)) {
         byte_count += disk.open_file(&name)?.get_length()?;
     }
     if byte_count == 0 {

@@ -11,12 +11,14 @@ use cassowary_types::{BeaconBlockHeader, Period, Root, Slot};
 
 use super::HistoryOptions;
 use super::manifest::{CHUNK_COUNT, ChunkEntry, Item, ItemState, Location, Part, PeriodManifest};
+use super::share_policy::SharePolicy;
 use crate::DiskFile;
 
 /// An immutable snapshot of what is verified and durable. Its methods read no disk.
 #[derive(Clone, Debug, Default)]
 pub struct HistoryCoverage {
     pub(super) options: HistoryOptions,
+    pub(super) shares: SharePolicy,
     pub(super) anchor: Option<Arc<AnchorData>>,
     /// By period. A manifest is copied on write.
     pub(super) manifests: Vec<Arc<PeriodManifest>>,
@@ -126,7 +128,7 @@ impl HistoryCoverage {
         let backfill_slot = self.get_first_backfilled_payload_slot();
         let has_payloads =
             |index| self.get_entry(index).is_some_and(|it| !it.payload_slots.is_empty());
-        let mut ranges = self.collect_ranges(self.get_first_kept_payload_slot(), |part| {
+        let mut ranges = self.collect_ranges(self.get_first_unexpired_payload_slot(), |part| {
             let slots = self.get_absent_payload_slots(part);
             let is_listed = part.summary.end_slot > backfill_slot
                 || slots.is_empty()

@@ -21,6 +21,8 @@ mod retention;
 mod root_index;
 mod roots;
 mod scrub;
+mod segments;
+mod share_policy;
 mod snapshot;
 mod store;
 #[cfg(test)]
@@ -31,15 +33,18 @@ pub use coverage::HistoryCoverage;
 pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;
 pub use reader::HistoryReader;
-pub use retention::PayloadRetention;
+pub use retention::{PayloadRetention, Retention, RetentionOptions, ShareOption};
+pub use segments::ShareReport;
+pub use share_policy::ShareUpdate;
 pub use store::{BlockSource, HistoryStore};
 
 use crate::StorageError;
 
-/// What a node backfills and keeps.
+/// What a node backfills and keeps, besides the share that its directory stores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryOptions {
-    /// Slots before the anchor whose blocks are backfilled. `None` is all.
+    /// Slots before the anchor that are backfilled. `None` is all. Only test networks set a limit, so that many
+    /// nodes fit on one machine.
     pub history_slots: Option<u64>,
     pub payload_retention: PayloadRetention,
 }

@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use cassowary_history::{CHUNKS_PER_PERIOD, ChunkRequest, PayloadRequest, PeriodRequest};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::share::{Share, get_segment};
 use cassowary_types::{Period, Slot, get_period};
 
 use super::manifest::{ChunkEntry, ItemState};
+use super::share_policy::Disposition;
 use super::{HistoryCoverage, HistoryError};
 
 #[derive(Clone, Copy)]
@@ -28,12 +30,16 @@ impl HistoryCoverage {
             .then(|| anchor_slot.saturating_sub(options.history_slots.unwrap_or(u64::MAX)));
         match key {
             ItemKey::Blocks(index) => {
-                first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
-                    || self.has_damaged_blocks(index)
-                    // A replay needs the blocks after the first stored one.
-                    || self.iter_block_parts_of(index).next().is_some_and(|first| {
-                        first.summary.end_slot < ((index + 1) * SLOTS_PER_CHUNK).min(anchor_slot + 1)
-                    })
+                let is_covered = index
+                    >= get_segment(self.shares.get_first_recent_block_slot(anchor_slot))
+                    || self.is_share_fetched(index);
+                // A replay needs the blocks after the first stored one.
+                let has_gap = self.iter_block_parts_of(index).next().is_some_and(|first| {
+                    first.summary.end_slot < ((index + 1) * SLOTS_PER_CHUNK).min(anchor_slot + 1)
+                });
+                is_covered && first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
+                    || (has_gap || self.has_damaged_blocks(index))
+                        && self.classify_blocks(index) == Disposition::Kept
             }
             ItemKey::Records(index) => {
                 first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
@@ -50,12 +56,28 @@ impl HistoryCoverage {
                     })
             }
             ItemKey::Payload(slot) => {
-                let entry = self.get_entry(slot / SLOTS_PER_CHUNK);
-                slot >= self.get_first_backfilled_payload_slot()
-                    || slot >= self.get_first_kept_payload_slot()
-                        && entry.is_some_and(|entry| entry.damaged_payload_slots.contains(slot))
+                let is_in_share =
+                    self.is_payload_archived(slot) && self.is_share_fetched(get_segment(slot));
+                (is_in_share || self.is_payload_urgent(slot)) && self.is_payload_kept(slot)
             }
         }
+    }
+
+    /// A node at its disk reserve fetches nothing for its share, since other nodes have whatever it could fetch.
+    fn is_share_fetched(&self, index: u64) -> bool {
+        self.shares.contains(index) && !self.shares.is_full()
+    }
+
+    /// Returns whether the history is incomplete without the payload of `slot`, if that is required.
+    fn is_payload_urgent(&self, slot: Slot) -> bool {
+        slot >= self.get_first_backfilled_payload_slot()
+            || self
+                .get_entry(get_segment(slot))
+                .is_some_and(|entry| entry.damaged_payload_slots.contains(slot))
+    }
+
+    pub(super) fn is_payload_kept(&self, slot: Slot) -> bool {
+        self.classify_payloads(slot..slot + 1) == Disposition::Kept
     }
 
     /// Returns whether chunk `index` is damaged, or is not served from its first stored slot to its end.
@@ -77,14 +99,24 @@ impl HistoryCoverage {
             (0..index).rev().map_while(|index| self.iter_parts_of(index).last());
         let last_part = earlier_parts.find(|part| !part.summary.block_slots.is_empty());
         last_part.is_some_and(|part| {
-            part.summary.get_last_block_slot().is_some_and(|slot| {
-                slot >= self.get_first_kept_payload_slot() && self.has_payload(slot)
-            }) && self.find_child_part(part).is_none()
+            part.summary
+                .get_last_block_slot()
+                .is_some_and(|slot| self.is_payload_kept(slot) && self.has_payload(slot))
+                && self.find_child_part(part).is_none()
         })
     }
 
-    pub(super) fn get_first_kept_payload_slot(&self) -> Slot {
+    /// Returns the first slot of the retention. Earlier payloads have expired, unless they are in the share or inherited.
+    pub(super) fn get_first_retained_payload_slot(&self) -> Slot {
         self.options.payload_retention.get_first_kept_slot(self.get_anchor_slot())
+    }
+
+    /// Returns a slot before which every payload has expired.
+    pub(super) fn get_first_unexpired_payload_slot(&self) -> Slot {
+        match self.shares.share == Share::NONE && self.shares.inherited_payload_end_slot == 0 {
+            true => self.get_first_retained_payload_slot(),
+            false => 0,
+        }
     }
 
     pub(super) fn get_first_backfilled_payload_slot(&self) -> Slot {
@@ -93,9 +125,14 @@ impl HistoryCoverage {
 
     /// Returns the error for an absent item, which is at `slot`.
     pub(super) fn explain_absence(&self, key: ItemKey, slot: Slot) -> HistoryError {
-        match self.anchor.is_none() || slot > self.get_anchor_slot() || self.is_required(key) {
-            true => HistoryError::NotYetVerified,
-            false => HistoryError::Pruned,
+        match key {
+            _ if self.anchor.is_none() || slot > self.get_anchor_slot() => {
+                HistoryError::NotYetVerified
+            }
+            ItemKey::Payload(_) if self.is_payload_archived(slot) => HistoryError::NotHeld,
+            ItemKey::Payload(_) if self.shares.is_awaiting_update => HistoryError::NotYetVerified,
+            _ if self.is_required(key) => HistoryError::NotYetVerified,
+            _ => HistoryError::Pruned,
         }
     }
 
@@ -126,16 +163,28 @@ impl HistoryCoverage {
             *index >= first_index
                 || self.get_entry(*index).is_some_and(|it| !it.damaged_payload_slots.is_empty())
         };
-        let list_slots = |index| {
-            let slot_sets = self.iter_parts_of(index).map(|it| self.get_absent_payload_slots(it));
-            let mut slots = Vec::new();
-            slot_sets.for_each(|slot_set| slots.extend(slot_set.iter_slots(index)));
-            slots.retain(|slot| {
-                *slot < self.get_anchor_slot() && self.is_required(ItemKey::Payload(*slot))
-            });
-            (!slots.is_empty()).then_some(PayloadRequest { slots })
-        };
-        self.get_chunk_indices().filter(has_required_slots).filter_map(list_slots)
+        let indices = self.get_chunk_indices().filter(has_required_slots);
+        indices.filter_map(|index| self.find_missing_payloads(index, true))
+    }
+
+    pub(super) fn iter_missing_share_payloads(&self) -> impl Iterator<Item = PayloadRequest> + '_ {
+        let indices = get_segment(self.shares.first_archived_slot)
+            ..self.get_first_backfilled_payload_slot().div_ceil(SLOTS_PER_CHUNK);
+        indices
+            .filter(|index| self.is_share_fetched(*index))
+            .filter_map(|index| self.find_missing_payloads(index, false))
+    }
+
+    fn find_missing_payloads(&self, index: u64, is_urgent: bool) -> Option<PayloadRequest> {
+        let slot_sets = self.iter_parts_of(index).map(|it| self.get_absent_payload_slots(it));
+        let mut slots = Vec::new();
+        slot_sets.for_each(|slot_set| slots.extend(slot_set.iter_slots(index)));
+        slots.retain(|slot| {
+            *slot < self.get_anchor_slot()
+                && self.is_payload_urgent(*slot) == is_urgent
+                && self.is_required(ItemKey::Payload(*slot))
+        });
+        (!slots.is_empty()).then_some(PayloadRequest { slots })
     }
 
     pub(super) fn get_chunk_indices(&self) -> Range<u64> {
@@ -159,6 +208,15 @@ impl HistoryCoverage {
     /// `history_slots` is, since sync imports finalized blocks without their payloads.
     pub fn get_missing_payloads(&self) -> Vec<PayloadRequest> {
         self.iter_missing_payloads().collect()
+    }
+
+    /// Like `get_missing_payloads`, for the other payloads of the share. The history is complete without them.
+    pub fn get_missing_share_payloads(&self) -> Vec<PayloadRequest> {
+        self.iter_missing_share_payloads().collect()
+    }
+
+    pub fn are_blocks_required(&self, index: u64) -> bool {
+        self.is_required(ItemKey::Blocks(index))
     }
 
     /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.

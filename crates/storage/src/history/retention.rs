@@ -1,35 +1,36 @@
-//! How long payloads are kept. The data directory stores the choice, so a start without the option
-//! deletes nothing more than the start before it.
+//! The options that say what a node keeps. The history directory stores them, so a start without an option deletes
+//! nothing more than the start before it.
 
 use std::fmt;
 use std::str::FromStr;
 
-use cassowary_types::{Root, Slot};
+use cassowary_types::share::{Share, get_segment};
+use cassowary_types::{Decode, DecodeError, Encode, Root, Slot};
 
-use super::limits::AUTO_PAYLOAD_BACKFILL_SLOTS;
+use super::coverage::get_chunk_slots;
+use super::limits::AUTO_PAYLOAD_RETENTION_SLOTS;
 use super::metadata::Metadata;
-use crate::{Disk, SLOTS_PER_PAYLOAD_SEGMENT, StorageError};
+use super::share_policy::{Disposition, SharePolicy};
+use super::store::SLOTS_PER_UNMIGRATED_PAYLOAD_FILE;
+use crate::{Disk, StorageError};
 
 pub(super) const RETENTION_FILE: &str = "retention";
 
+/// The blocks or the payloads that a node keeps besides its share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum PayloadRetention {
-    /// Deletes no payload, and backfills only recent ones, since older ones may be on no node.
+pub enum Retention {
+    /// Backfills and keeps the recent ones. It deletes an older one only once other nodes announce it.
     #[default]
     Auto,
-    /// Deletes no payload, and backfills all.
+    /// Backfills and keeps all.
     All,
-    /// Backfills and keeps the payloads of this many slots before the anchor.
+    /// Backfills and keeps those of this many slots before the anchor.
     Slots(u64),
 }
 
-/// Returns the first slot of a file of the payload store, or of one that awaits its migration.
-fn parse_payload_file_name(name: &str) -> Option<Slot> {
-    let suffix = name.strip_prefix("payloads-").or(name.strip_prefix("payload-table-"))?;
-    suffix.split('.').next()?.parse().ok()
-}
+pub type PayloadRetention = Retention;
 
-impl FromStr for PayloadRetention {
+impl FromStr for Retention {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
@@ -43,7 +44,7 @@ impl FromStr for PayloadRetention {
     }
 }
 
-impl fmt::Display for PayloadRetention {
+impl fmt::Display for Retention {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Auto => formatter.write_str("auto"),
@@ -53,7 +54,34 @@ impl fmt::Display for PayloadRetention {
     }
 }
 
-impl PayloadRetention {
+/// The encoding is the text of the option.
+impl Encode for Retention {
+    fn is_ssz_fixed_len() -> bool {
+        false
+    }
+
+    fn ssz_bytes_len(&self) -> usize {
+        self.to_string().len()
+    }
+
+    fn ssz_append(&self, output: &mut Vec<u8>) {
+        output.extend(self.to_string().bytes());
+    }
+}
+
+impl Decode for Retention {
+    fn is_ssz_fixed_len() -> bool {
+        false
+    }
+
+    fn from_ssz_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        String::from_utf8_lossy(bytes)
+            .parse()
+            .map_err(|cause: &str| DecodeError::BytesInvalid(cause.into()))
+    }
+}
+
+impl Retention {
     fn get_kept_slot_count(self) -> u64 {
         match self {
             Self::Auto | Self::All => u64::MAX,
@@ -61,69 +89,197 @@ impl PayloadRetention {
         }
     }
 
-    /// Returns the first slot whose payload is kept.
+    /// Returns whether this retention lets a node delete what `previous` kept.
+    fn is_below(self, previous: Self) -> bool {
+        self.get_kept_slot_count() < previous.get_kept_slot_count()
+            || (self, previous) == (Self::Auto, Self::All)
+    }
+
+    /// Returns the first slot that has not expired.
     pub fn get_first_kept_slot(self, anchor_slot: Slot) -> Slot {
         anchor_slot.saturating_sub(self.get_kept_slot_count())
     }
 
-    /// Returns the first slot whose payload is fetched even if this node has never stored it.
+    /// Returns the first slot whose payload is fetched regardless of the share.
     pub fn get_first_backfilled_slot(self, anchor_slot: Slot) -> Slot {
         match self {
-            Self::Auto => anchor_slot.saturating_sub(AUTO_PAYLOAD_BACKFILL_SLOTS),
+            Self::Auto => anchor_slot.saturating_sub(AUTO_PAYLOAD_RETENTION_SLOTS),
             _ => self.get_first_kept_slot(anchor_slot),
         }
     }
+}
 
-    /// Returns the retention of the history directory `disk`, after replacing it with `requested`.
-    /// Expired payloads are deleted before anything is written, so this works on a full disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShareOption {
+    /// The share rises with the node's stake, from its stored value on.
+    Auto,
+    Fixed(Share),
+}
+
+impl FromStr for ShareOption {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "auto" { Ok(Self::Auto) } else { text.parse().map(Self::Fixed) }
+    }
+}
+
+/// `None` keeps the stored value.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RetentionOptions {
+    pub share: Option<ShareOption>,
+    pub block_retention: Option<Retention>,
+    pub payload_retention: Option<Retention>,
+}
+
+/// Removes the files of the payload store whose first slot `is_deleted` accepts, and those of release 0.5.3 that end
+/// before `first_kept_slot`. Returns their bytes.
+fn delete_payload_files(
+    disk: &dyn Disk,
+    first_kept_slot: Slot,
+    is_deleted: impl Fn(Slot) -> bool,
+) -> Result<u64, StorageError> {
+    let is_file_deleted = |name: &str| {
+        let suffix = name.strip_prefix("payloads-").or(name.strip_prefix("payload-table-"))?;
+        Some(match suffix.split_once('.') {
+            Some((slot, _)) => is_deleted(slot.parse().ok().filter(|slot| *slot < Slot::MAX / 2)?),
+            None => {
+                suffix.parse::<Slot>().ok()?.saturating_add(SLOTS_PER_UNMIGRATED_PAYLOAD_FILE)
+                    <= first_kept_slot
+            }
+        })
+    };
+    let mut deleted_bytes = 0;
+    for name in disk.list_files()?.into_iter().filter(|name| is_file_deleted(name) == Some(true)) {
+        deleted_bytes += disk.open_file(&name)?.get_length()?;
+        disk.remove_file(&name)?;
+    }
+    Ok(deleted_bytes)
+}
+
+impl RetentionOptions {
+    /// Stores the options in the history directory `disk`, and returns its payload retention. A directory without a
+    /// seed gets `new_seed`. Payloads are deleted before anything is written, so a lower value works on a full disk.
     pub fn apply(
+        self,
         disk: &dyn Disk,
         genesis_block_root: Root,
-        requested: Option<Self>,
-    ) -> Result<Self, StorageError> {
+        new_seed: u64,
+    ) -> Result<Retention, StorageError> {
         let metadata = Metadata { genesis_block_root };
-        let anchor_slot = metadata.read_anchor(disk)?.map_or(0, |it| it.data.header.slot);
-        let stored = Self::read(disk, metadata)?;
-        let retention = requested.unwrap_or(stored);
-        let first_kept_slot = retention.get_first_kept_slot(anchor_slot);
-        let is_expired = |name: &String| {
-            parse_payload_file_name(name).is_some_and(|slot| {
-                slot.saturating_add(SLOTS_PER_PAYLOAD_SEGMENT) <= first_kept_slot
-            })
+        let anchor_slot = metadata.read_anchor(disk)?.map(|it| it.data.header.slot);
+        let mut stored =
+            SharePolicy::read(disk, metadata)?.unwrap_or(SharePolicy::new(new_seed, anchor_slot));
+        let file_retention = match disk.open_existing_file(RETENTION_FILE)? {
+            Some(_) => metadata.read_file(disk, RETENTION_FILE)?,
+            None => Some(Retention::Auto),
         };
-        let mut deleted_bytes = 0;
-        for name in disk.list_files()?.into_iter().filter(is_expired) {
-            deleted_bytes += disk.open_file(&name)?.get_length()?;
-            disk.remove_file(&name)?;
-        }
-        if retention.get_kept_slot_count() < stored.get_kept_slot_count() {
+        if file_retention.is_none() {
             tracing::warn!(
-                first_kept_slot,
-                deleted_bytes,
-                "--payload-retention is lowered from {stored} to {retention}: older payloads are \
-                 deleted now and from now on, even if no other node has them"
+                "the stored payload retention is damaged; keeping all stored payloads until --payload-retention is set again"
             );
-        } else {
-            tracing::info!(%retention, "payload retention");
+            stored.inherited_payload_end_slot = anchor_slot.map_or(0, |slot| slot + 1);
         }
-        if retention != stored {
-            metadata.write_file(disk, RETENTION_FILE, 0, &retention.to_string().into_bytes())?;
+        let stored_retention = file_retention.unwrap_or_default();
+        let (retention, anchor_slot) =
+            (self.payload_retention.unwrap_or(stored_retention), anchor_slot.unwrap_or(0));
+        let policy = self.change_policy(
+            stored,
+            retention.get_kept_slot_count() < stored_retention.get_kept_slot_count(),
+        );
+
+        let first_kept_slot = retention.get_first_kept_slot(anchor_slot);
+        let deleted_bytes = delete_payload_files(disk, first_kept_slot, |slot| {
+            let segment = get_segment(slot);
+            match policy.classify_payloads(get_chunk_slots(segment), retention, anchor_slot) {
+                Disposition::Kept => false,
+                // The chain store still uses the payloads from the anchor on.
+                Disposition::Surplus => {
+                    stored.contains(segment)
+                        && !policy.contains(segment)
+                        && segment < get_segment(retention.get_first_backfilled_slot(anchor_slot))
+                }
+                Disposition::Expired => true,
+            }
+        })?;
+        if retention.is_below(stored_retention) {
+            let first_slot = retention.get_first_backfilled_slot(anchor_slot);
+            log_lowered_retention(
+                "payload",
+                stored_retention,
+                retention,
+                first_slot,
+                deleted_bytes,
+            );
+        }
+        if policy.block_retention.is_below(stored.block_retention) {
+            let first_slot = policy.get_first_recent_block_slot(anchor_slot);
+            log_lowered_retention(
+                "block",
+                stored.block_retention,
+                policy.block_retention,
+                first_slot,
+                0,
+            );
+        }
+        if policy.share < stored.share {
+            let segment_count = (0..get_segment(anchor_slot))
+                .filter(|it| stored.contains(*it) && !policy.contains(*it))
+                .count();
+            tracing::warn!(
+                segment_count,
+                deleted_bytes,
+                "--history-share is lowered from {} to {}: the old payloads of the segments that leave the share are \
+                 deleted now, even if no other node has them, and their blocks follow",
+                stored.share,
+                policy.share
+            );
+        }
+        tracing::info!(share = %policy.share, block_retention = %policy.block_retention, payload_retention = %retention, "history retention");
+        policy.write(disk, metadata)?;
+        if Some(retention) != file_retention {
+            metadata.write_file(disk, RETENTION_FILE, 0, &retention)?;
         }
         Ok(retention)
     }
 
-    /// A missing or damaged file gives `Auto`, which deletes nothing.
-    fn read(disk: &dyn Disk, metadata: Metadata) -> Result<Self, StorageError> {
-        if disk.open_existing_file(RETENTION_FILE)?.is_none() {
-            return Ok(Self::Auto);
+    fn change_policy(self, stored: SharePolicy, is_payload_retention_lowered: bool) -> SharePolicy {
+        let mut policy = stored;
+        match self.share {
+            Some(ShareOption::Fixed(share)) => {
+                (policy.share, policy.is_share_explicit) = (share, true)
+            }
+            Some(ShareOption::Auto) => policy.is_share_explicit = false,
+            None => {}
         }
-        let text = metadata.read_file::<Vec<u8>>(disk, RETENTION_FILE)?;
-        let retention = text.and_then(|text| str::from_utf8(&text).ok()?.parse().ok());
-        if retention.is_none() {
-            tracing::warn!(
-                "the stored payload retention is damaged; set --payload-retention again"
-            );
+        policy.block_retention = self.block_retention.unwrap_or(stored.block_retention);
+        if policy.block_retention.get_kept_slot_count()
+            < stored.block_retention.get_kept_slot_count()
+        {
+            policy.inherited_block_end_slot = 0;
         }
-        Ok(retention.unwrap_or_default())
+        if is_payload_retention_lowered {
+            policy.inherited_payload_end_slot = 0;
+        }
+        policy
     }
+}
+
+fn log_lowered_retention(
+    kind: &str,
+    previous: Retention,
+    retention: Retention,
+    first_kept_slot: Slot,
+    deleted_bytes: u64,
+) {
+    let condition = match retention {
+        Retention::Auto => "once other nodes announce them",
+        _ => "even if no other node has them",
+    };
+    tracing::warn!(
+        first_kept_slot,
+        deleted_bytes,
+        "--{kind}-retention is lowered from {previous} to {retention}: older {kind}s outside the share are deleted \
+         from now on, {condition}"
+    );
 }

@@ -8,11 +8,11 @@ use super::{HistoryError, HistoryReader, accept_unavailable};
 use crate::{PayloadStore, StorageError};
 
 impl HistoryReader {
-    /// Checks the items from `start_slot` on until it has read `max_bytes`, and withdraws damaged
-    /// ones. Returns the slot to continue from, or `None` once it has passed the anchor.
+    /// Checks the items from `start_slot` backwards until it has read `max_bytes`, and withdraws damaged
+    /// ones. Returns the slot to continue from, or `None` once it has passed genesis.
     pub fn scrub(&self, start_slot: Slot, max_bytes: usize) -> Result<Option<Slot>, StorageError> {
         let (snapshot, mut byte_count) = (self.0.get_snapshot(), 0);
-        for slot in start_slot..=snapshot.coverage.get_anchor_slot() {
+        for slot in (0..=start_slot.min(snapshot.coverage.get_anchor_slot())).rev() {
             if byte_count >= max_bytes {
                 return Ok(Some(slot));
             }

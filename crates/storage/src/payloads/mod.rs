@@ -21,8 +21,8 @@ use crate::frame::FileFormat;
 use crate::{BlockKey, Disk, PayloadReader, StorageError};
 
 pub const PAYLOAD_FORMAT_VERSION: u32 = 1;
-/// The unit in which `remove_segments` deletes.
-pub const SLOTS_PER_PAYLOAD_SEGMENT: u64 = 1024;
+/// The unit in which `remove_segments` deletes, which is that of a share.
+pub const SLOTS_PER_PAYLOAD_SEGMENT: u64 = cassowary_types::constants::SLOTS_PER_CHUNK;
 /// Each has two file descriptors and about 120 KB of memory. Those that a batch uses stay in addition.
 const MAX_CACHED_SEGMENTS: usize = 16;
 /// A batch commits by itself before it writes to a further segment.

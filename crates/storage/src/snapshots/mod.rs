@@ -16,9 +16,11 @@ use crate::{Disk, StorageError};
 
 pub const SNAPSHOT_FORMAT_VERSION: u32 = 1;
 /// A node serves the state of its finalized checkpoint and those of at least this many epochs before it.
-pub const SERVED_CHECKPOINT_EPOCHS: u64 = 256;
+pub const MIN_SERVED_CHECKPOINT_EPOCHS: u64 = 2048;
+/// The snapshots of this many epochs before the finalized one are `SNAPSHOT_INTERVAL_EPOCHS` apart.
+pub const RECENT_CHECKPOINT_EPOCHS: u64 = 256;
 pub const SNAPSHOT_INTERVAL_EPOCHS: u64 = 32;
-/// Bounds the work of one replay. Snapshots older than `SERVED_CHECKPOINT_EPOCHS` are this far apart.
+/// Bounds the work of one replay. Snapshots older than `RECENT_CHECKPOINT_EPOCHS` are this far apart.
 pub const MAX_REPLAY_EPOCHS: u64 = 4 * SNAPSHOT_INTERVAL_EPOCHS;
 const FILE_PREFIX: &str = "snapshot-";
 const HEADER_BYTES: usize = 40;
@@ -35,10 +37,19 @@ pub struct SnapshotStore {
     genesis_file: Option<PathBuf>,
 }
 
-/// Returns the oldest checkpoint that a node with `finalized` serves, which covers the trust period.
+/// Returns for how many epochs before `finalized` a node serves checkpoints. They cover the trust period.
+pub fn get_served_epoch_count(finalized: &Anchor) -> u64 {
+    MIN_SERVED_CHECKPOINT_EPOCHS.max(finalized.state.get_rules_summary().trust_period_epochs.into())
+}
+
+/// It is aligned, so that peers serve the snapshot with which a joiner starts to serve the same checkpoints.
+pub(crate) fn compute_first_served_epoch(finalized_epoch: Epoch, served_epoch_count: u64) -> Epoch {
+    finalized_epoch.saturating_sub(served_epoch_count) / MAX_REPLAY_EPOCHS * MAX_REPLAY_EPOCHS
+}
+
+/// Returns the oldest checkpoint that a node with `finalized` serves.
 pub fn get_first_served_epoch(finalized: &Anchor) -> Epoch {
-    let trust_period_epochs = finalized.state.get_rules_summary().trust_period_epochs.into();
-    finalized.checkpoint.epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS.max(trust_period_epochs))
+    compute_first_served_epoch(finalized.checkpoint.epoch, get_served_epoch_count(finalized))
 }
 
 fn get_file_name(epoch: Epoch) -> String {
@@ -77,7 +88,7 @@ impl SnapshotStore {
     /// Removes the snapshots that no checkpoint needs which is served at `finalized`.
     pub fn remove_unused(&self, finalized: &Anchor) -> Result<(), StorageError> {
         let oldest_base = self.find_base_epoch(get_first_served_epoch(finalized)).unwrap_or(0);
-        let recent_epoch = finalized.checkpoint.epoch.saturating_sub(SERVED_CHECKPOINT_EPOCHS);
+        let recent_epoch = finalized.checkpoint.epoch.saturating_sub(RECENT_CHECKPOINT_EPOCHS);
         let old_epochs = Vec::from_iter(self.epochs.lock().range(..=recent_epoch).copied());
         let (unused, served) =
             old_epochs.split_at(old_epochs.partition_point(|it| *it < oldest_base));

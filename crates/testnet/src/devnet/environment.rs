@@ -99,6 +99,8 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
 
     let mut environment = Environment { clock: member.build_clock(), ..Environment::default() };
     environment.paused_slots = plan.list_paused_slots();
+    environment.history_slots =
+        Some(plan.get_class(process).get_history_limit()).filter(|it| *it < u64::MAX);
     environment.allows_duplicate_keys = process.is_byzantine;
     let faults = Arc::new(SyncFaults {
         delays: member.list_windows(FaultKind::SlowDisk),

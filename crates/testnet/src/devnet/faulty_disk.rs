@@ -65,6 +65,10 @@ impl Disk for Faulty<dyn Disk> {
     fn list_files(&self) -> io::Result<Vec<String>> {
         self.inner.list_files()
     }
+
+    fn measure_space(&self) -> io::Result<Option<cassowary_storage::DiskSpace>> {
+        self.inner.measure_space()
+    }
 }
 
 impl DiskFile for Faulty<dyn DiskFile> {

@@ -415,6 +415,7 @@ impl Plan {
     /// Returns whether `process` runs as `devnet-node` instead of `node`.
     pub fn needs_environment(&self, process: &ProcessPlan) -> bool {
         process.role == Role::Relay
+            || self.get_class(process).get_history_limit() < u64::MAX
             || self.needs_emulated_links(process)
             || self.needs_faulty_channel(process)
             || [

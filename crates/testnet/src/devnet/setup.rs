@@ -181,9 +181,6 @@ impl Setup<'_> {
             add("checkpoint", self.get_checkpoint(process)?.to_string());
             let retention = if class.has_history { scenario.payload_retention } else { 0 };
             add("payload-retention", retention.to_string());
-            if !class.has_history {
-                add("history-slots", "0".into());
-            }
             for (name, limit) in
                 [("upload-limit", class.upload_mbit), ("download-limit", class.download_mbit)]
             {

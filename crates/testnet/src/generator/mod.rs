@@ -31,7 +31,7 @@ pub use self::ground_truth::{GroundTruth, SlotTruth};
 pub use self::ledger::LedgerOptions;
 
 /// Part of the cache key. Increase it when the same options yield a different chain.
-const GENERATOR_VERSION: u32 = 1;
+const GENERATOR_VERSION: u32 = 2;
 pub const BUILDER_COUNT: usize = 4;
 /// Leaves enough epochs on each side of a gap to finalize.
 const MAX_GAP_SLOT_COUNT: u64 = SLOTS_PER_PERIOD - 512;
@@ -189,7 +189,11 @@ fn write_history(
     report_progress: impl FnMut(Slot),
 ) -> anyhow::Result<()> {
     let builder = ChainBuilder::with_options(genesis);
-    builder.get_config().save(&directory.join(NETWORK_FILE))?;
+    let mut config = builder.get_config().clone();
+    let first_slot =
+        options.payload_retention.map_or(0, |slots| (options.slot_count + 1).saturating_sub(slots));
+    config.schedule = config.schedule.with_first_archived_payload_slot(first_slot);
+    config.save(&directory.join(NETWORK_FILE))?;
     builder.get_anchor().save(&directory.join(GENESIS_FILE))?;
     let writer = writer::Writer::create(directory, options, &builder)?;
     let (sender, receiver) = std::sync::mpsc::sync_channel(writer::MAX_QUEUED_EVENT_COUNT);

@@ -4,7 +4,7 @@ use std::time::Duration;
 use cassowary_state::{Validator, ValidatorStatus, apply_block};
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryOptions, HistoryStore, OsDisk, PayloadRetention,
-    SERVED_CHECKPOINT_EPOCHS, SnapshotStore,
+    RECENT_CHECKPOINT_EPOCHS, SnapshotStore,
 };
 use cassowary_types::{Domain, TreeHash, get_epoch, get_start_slot, iter_set_bits};
 
@@ -59,7 +59,7 @@ fn stores_match_the_ground_truth() {
     assert!((50..150).contains(&missed_count) && (300..500).contains(&empty_count));
     let snapshots = SnapshotStore::open(disk, config.genesis_block_root).unwrap();
     assert!(
-        snapshots.find_base_epoch(anchor.checkpoint.epoch - SERVED_CHECKPOINT_EPOCHS).is_some()
+        snapshots.find_base_epoch(anchor.checkpoint.epoch - RECENT_CHECKPOINT_EPOCHS).is_some()
     );
 
     let chain = open_chain_store(&history, &data_directory);

@@ -10,8 +10,8 @@ use cassowary_history::HistoryAnchor;
 use cassowary_state::{Anchor, BuiltBlock, ChainBuilder, apply_block};
 use cassowary_storage::{
     BlockSource, CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore,
-    OsDisk, PayloadRetention, SERVED_CHECKPOINT_EPOCHS, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore,
-    StorageError,
+    MAX_REPLAY_EPOCHS, OsDisk, PayloadRetention, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore,
+    StorageError, get_served_epoch_count,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::*;
@@ -165,7 +165,8 @@ impl Writer {
     /// Stores `anchor` and its predecessor if a checkpoint served at the tip may need them.
     fn record_snapshots(&mut self, anchor: &Anchor) -> Result<(), StorageError> {
         let previous_anchor = std::mem::replace(&mut self.previous_anchor, anchor.clone());
-        let window_epochs = SERVED_CHECKPOINT_EPOCHS + SNAPSHOT_INTERVAL_EPOCHS;
+        let window_epochs =
+            get_served_epoch_count(anchor) + MAX_REPLAY_EPOCHS + SNAPSHOT_INTERVAL_EPOCHS;
         if anchor.checkpoint.epoch + window_epochs >= get_epoch(self.last_slot) {
             self.snapshots.record_finalized(&previous_anchor)?;
             self.snapshots.record_finalized(anchor)?;

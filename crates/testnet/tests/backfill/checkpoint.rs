@@ -7,7 +7,10 @@ use std::time::Duration;
 use cassowary_protocol::history::{CheckpointError, HistoryStores, JobContext};
 use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{Anchor, BlockOptions, ChainBuilder};
-use cassowary_storage::{Disk, HistoryOptions, HistoryStore, MemoryDisk, SnapshotStore};
+use cassowary_storage::{
+    Disk, HistoryOptions, HistoryStore, MAX_REPLAY_EPOCHS, MIN_SERVED_CHECKPOINT_EPOCHS,
+    MemoryDisk, SnapshotStore,
+};
 use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::p2p::PeerId;
 use cassowary_types::{Checkpoint, Epoch, Root, get_start_slot};
@@ -59,12 +62,16 @@ fn every_served_checkpoint_kind_joins_and_backfills() {
 #[test]
 fn oldest_served_checkpoint_is_rebuilt_and_an_older_one_names_the_cause() {
     let mut network = Network::new(1);
-    network.add_holder();
-    let joiner = start_download(&mut network, get_anchor(LAST_EPOCH - 256).checkpoint, false);
+    let holder = network.add_holder();
+    // The chain has finalized epochs without blocks since then.
+    let mut anchor = get_anchor(LAST_EPOCH).clone();
+    anchor.checkpoint.epoch = MIN_SERVED_CHECKPOINT_EPOCHS + MAX_REPLAY_EPOCHS;
+    network.get_node(holder).service.set_finalized(anchor);
+    let joiner = start_download(&mut network, get_anchor(MAX_REPLAY_EPOCHS).checkpoint, false);
     assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
     network.remove_node(joiner);
 
-    let checkpoint = get_anchor(LAST_EPOCH - 257).checkpoint;
+    let checkpoint = get_anchor(MAX_REPLAY_EPOCHS - 1).checkpoint;
     let joiner = start_download(&mut network, checkpoint, false);
     let error = wait_for_result(&mut network, joiner).unwrap_err();
     assert_eq!(error, CheckpointError::Expired { checkpoint, peer_count: 1 });
@@ -323,23 +330,17 @@ fn distant_checkpoint_of_another_chain_is_refused_before_it_is_stored() {
     }
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "is older than peers keep")]
-    fn expired_checkpoint_is_obtained_from_a_peer_that_has_only_the_later_blocks() {
-        let mut network = Network::new(9);
-        let holder = network.add_holder();
-        let history_slots = Some(get_start_slot(LAST_EPOCH - 16));
-        let peer = network.add_empty_node(HistoryOptions { history_slots, ..Default::default() });
-        network.get_node(peer).initialize(get_anchor(LAST_EPOCH));
-        network.run_until_complete(peer);
-        network.remove_node(holder);
-        let joiner = start_download(&mut network, get_anchor(20).checkpoint, true);
-        let anchor =
-            wait_for_result(&mut network, joiner).unwrap_or_else(|error| panic!("{error}"));
-        assert_anchor_is_real(&anchor);
+#[test]
+fn old_checkpoint_is_obtained_from_a_joiner_after_all_earlier_nodes_are_gone() {
+    let mut network = Network::new(9);
+    let (holder, peer) = (network.add_holder(), network.add_joiner(LAST_EPOCH));
+    network.run_until_complete(peer);
+    // Each report of the finalized anchor adds one snapshot.
+    for _ in 0..9 {
+        network.get_node(peer).service.set_finalized(get_anchor(LAST_EPOCH).clone());
+        network.run_for(Duration::from_secs(20));
     }
+    network.remove_node(holder);
+    let joiner = start_download(&mut network, get_anchor(20).checkpoint, true);
+    assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
 }

@@ -44,6 +44,7 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(generate_chain);
 pub static HOLDER: LazyLock<Node> = LazyLock::new(|| {
     let mut node = Node::open(Default::default(), Default::default(), HOLDER_OPTIONS, 0);
     node.initialize(&FIXTURE.anchors[0]);
+    node.run_jobs();
     for epoch in (5..LAST_EPOCH).step_by(8).chain([LAST_EPOCH]) {
         node.finalize(epoch);
         node.run_jobs();

@@ -208,6 +208,7 @@ fn node_without_history_misses_nothing_and_sends_no_request() {
         network.get_node(node).finalize(epoch);
         network.run_until_complete(node);
         assert!(network.nodes[&node].reader.get_coverage().is_complete());
+        network.run_for(Duration::from_secs(1));
         assert_eq!((network.request_count, network.nodes[&node].service.get_deadline()), (0, None));
     }
 }

@@ -94,7 +94,8 @@ impl HistoryStore {
         self.withdraw_items(std::mem::take(&mut published.withdrawn_items));
         published.unproven_coverage =
             self.is_anchor_unproven.then(|| Arc::new(self.staged.clone()));
-        let empty_coverage = HistoryCoverage::new(self.staged.options);
+        let mut empty_coverage = HistoryCoverage::new(self.staged.options);
+        empty_coverage.shares = self.staged.shares;
         let coverage = if self.is_anchor_unproven { &empty_coverage } else { &self.staged };
         published.coverage = coverage.build_snapshot(published.coverage.get_version() + 1);
         drop(published);

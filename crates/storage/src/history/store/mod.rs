@@ -6,6 +6,7 @@ mod linking;
 mod migration;
 mod parts;
 mod payloads;
+mod pruning;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{Checkpoint, Encode, Period, Root, Slot, get_period, get_start_slot};
 
 pub use self::archive::BlockSource;
+pub(super) use self::migration::SLOTS_PER_UNMIGRATED_PAYLOAD_FILE;
 use super::extent::{Extent, add_checksum_bytes};
 use super::free_space::FreeSpace;
 use super::keys::KeysFile;
@@ -58,7 +60,7 @@ pub struct HistoryStore {
     obsolete_payloads: BTreeSet<BlockKey>,
     /// The slot of the chain store's finalized block. It still uses the payloads from there on.
     finalized_slot: Slot,
-    /// No payload before this slot is stored.
+    /// No expired payload before this slot is stored.
     pruned_slot: Slot,
     /// A sync that succeeds after a failed one proves nothing, so no later commit may report.
     has_failed_commit: bool,

@@ -1,7 +1,5 @@
 //! Adds, joins, repairs and removes the parts of chunks.
 
-use std::ops::Range;
-
 use cassowary_history::{
     CHUNKS_PER_PERIOD, ChunkContents, ChunkRequest, ChunkSummary, VerifiedChunk, VerifiedRecords,
     get_root_prefix,
@@ -198,7 +196,10 @@ impl HistoryStore {
 
     /// Removes the blocks of the whole chunks in `indices`, commits, and frees their disk space. Their
     /// records stay, so their slots stay verified, and backfill does not fetch them again.
-    pub fn remove_blocks(&mut self, indices: Range<u64>) -> Result<(), StorageError> {
+    pub fn remove_blocks(
+        &mut self,
+        indices: impl IntoIterator<Item = u64>,
+    ) -> Result<(), StorageError> {
         self.apply_withdrawals();
         for index in indices {
             let whole_part = self.staged.iter_parts_of(index).find(|it| it.summary.is_whole());

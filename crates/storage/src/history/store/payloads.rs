@@ -13,13 +13,14 @@ use super::HistoryStore;
 use crate::history::accept_unavailable;
 use crate::history::coverage::get_chunk_slots;
 use crate::history::manifest::{Item, Part};
+use crate::history::share_policy::Disposition;
 use crate::{BlockKey, StorageError, get_payload_segment_start};
 
 impl HistoryStore {
-    /// Stores those of `payloads` that are retained.
+    /// Stores those of `payloads` that have not expired.
     pub fn put_payloads(&mut self, payloads: &VerifiedPayloads) -> Result<(), StorageError> {
         for (slot, root, envelope) in payloads.get_envelopes() {
-            if *slot >= self.staged.get_first_kept_payload_slot() {
+            if self.staged.classify_payloads(*slot..slot + 1) != Disposition::Expired {
                 self.payload_batch.put(*slot, *root, envelope)?;
                 self.schedule_payload_check(*slot..slot + 1);
             }
@@ -34,7 +35,11 @@ impl HistoryStore {
 
     /// Returns the first slot of the oldest segment that has a retained slot.
     pub(super) fn get_first_segment_slot(&self) -> Slot {
-        get_payload_segment_start(self.staged.get_first_kept_payload_slot())
+        get_payload_segment_start(self.staged.get_first_retained_payload_slot())
+    }
+
+    fn have_payloads_expired(&self, index: u64) -> bool {
+        self.staged.classify_payloads(get_chunk_slots(index)) == Disposition::Expired
     }
 
     /// Updates the `payload_slots` of the scheduled chunks, and of those that have left the retention.
@@ -42,9 +47,13 @@ impl HistoryStore {
         self.payload_batch.commit()?;
         let first_index = self.get_first_segment_slot() / SLOTS_PER_CHUNK;
         for index in self.pruned_slot / SLOTS_PER_CHUNK..first_index {
-            self.set_payload_slots(index, SlotSet::default(), SlotSet::default());
+            if self.have_payloads_expired(index) {
+                self.set_payload_slots(index, SlotSet::default(), SlotSet::default());
+            }
         }
-        for index in std::mem::take(&mut self.unchecked_payload_chunks).split_off(&first_index) {
+        let mut indices = std::mem::take(&mut self.unchecked_payload_chunks);
+        indices.retain(|index| !self.have_payloads_expired(*index));
+        for index in indices {
             let keys = self.shared.payloads.list(get_chunk_slots(index))?;
             if !keys.is_empty()
                 || self.staged.get_entry(index).is_some_and(|it| !it.payload_slots.is_empty())
@@ -79,8 +88,11 @@ impl HistoryStore {
                 ..keys.partition_point(|key| key.0 <= slot)];
             let is_kept = |key: &BlockKey| kept_slots.contains(slot) && key.1 == root;
             let is_stored = slot_keys.iter().any(is_kept);
-            let is_lost =
-                stored_slots.contains(slot) && kept_slots.contains(slot) && slot_keys.is_empty();
+            // A start with a lower share deletes surplus before it can record that.
+            let is_lost = stored_slots.contains(slot)
+                && kept_slots.contains(slot)
+                && slot_keys.is_empty()
+                && self.staged.classify_payloads(slot..slot + 1) != Disposition::Surplus;
             if is_lost {
                 self.shared.report_damage(Item::Payload(slot));
             }
@@ -96,7 +108,7 @@ impl HistoryStore {
         Ok(())
     }
 
-    fn set_payload_slots(&mut self, index: u64, slots: SlotSet, damaged_slots: SlotSet) {
+    pub(super) fn set_payload_slots(&mut self, index: u64, slots: SlotSet, damaged_slots: SlotSet) {
         let entry = self.staged.get_entry(index);
         if entry.is_some_and(|it| {
             (it.payload_slots, it.damaged_payload_slots) != (slots, damaged_slots)
@@ -119,7 +131,9 @@ impl HistoryStore {
         }
         let first_slot = self.get_first_segment_slot();
         if std::mem::replace(&mut self.pruned_slot, first_slot) < first_slot {
-            self.shared.payloads.remove_segments(|slot| slot < first_slot)?;
+            self.shared.payloads.remove_segments(|slot| {
+                slot < first_slot && self.have_payloads_expired(slot / SLOTS_PER_CHUNK)
+            })?;
         }
         Ok(())
     }

@@ -12,9 +12,10 @@ use super::{HistoryStore, parse_data_file_name};
 use crate::history::manifest::{Item, ItemState, RECORDS_FILE_ID};
 use crate::history::manifest_log::ManifestLog;
 use crate::history::metadata::{COPY_COUNT, Metadata, StoredAnchor};
+use crate::history::share_policy::SharePolicy;
 use crate::history::snapshot::Shared;
 use crate::history::{HistoryCoverage, HistoryOptions};
-use crate::{Disk, StorageError, get_payload_segment_start};
+use crate::{Disk, StorageError};
 
 impl HistoryStore {
     /// Opens or creates the store, and migrates that of an earlier release. What it had verified can be
@@ -47,6 +48,7 @@ impl HistoryStore {
         let (manifest_log, loaded) =
             ManifestLog::open(&*disk, metadata, manifest_sequence.unwrap_or(0))?;
         let mut staged = HistoryCoverage::new(options);
+        staged.shares = SharePolicy::read(&*disk, metadata)?.unwrap_or_default();
         staged.anchor = anchor.as_ref().map(|anchor| anchor.data.clone());
         let stored_periods = BTreeSet::from_iter(loaded.manifests.keys().copied());
         for (period, manifest) in loaded.manifests {
@@ -145,16 +147,15 @@ impl HistoryStore {
         Ok(())
     }
 
-    /// Schedules the recent chunks, and those whose payload segment is gone. The scrub reads the others.
+    /// Schedules the recent chunks, and those whose payload file is gone, or has returned after a power loss. The scrub
+    /// reads the others.
     fn schedule_start_payload_checks(&mut self) -> Result<(), StorageError> {
         let (segments, anchor_slot) =
             (self.shared.payloads.list_segments()?, self.staged.get_anchor_slot());
         self.schedule_payload_check(anchor_slot.saturating_sub(SLOTS_PER_PERIOD)..anchor_slot + 1);
         self.unchecked_payload_chunks.extend(self.staged.get_chunk_indices().filter(|index| {
-            self.staged.get_entry(*index).is_some_and(|entry| !entry.payload_slots.is_empty())
-                && segments
-                    .binary_search(&get_payload_segment_start(index * SLOTS_PER_CHUNK))
-                    .is_err()
+            self.staged.has_any_payload(*index)
+                != segments.binary_search(&(index * SLOTS_PER_CHUNK)).is_ok()
         }));
         Ok(())
     }

@@ -98,7 +98,7 @@ fn read_all_history(reader: &HistoryReader, expected: &HistoryReader, anchor_slo
         );
     }
     check_result(reader.get_update(0), expected.get_update(0));
-    reader.scrub(0, usize::MAX).unwrap();
+    reader.scrub(Slot::MAX, usize::MAX).unwrap();
 }
 
 #[test]
@@ -183,14 +183,15 @@ fn check_bad_block_in_each_file(copy_disk: fn(&MemoryDisk) -> MemoryDisk) {
 
 #[test]
 fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
-    const NAME: &str = "payloads-0000000000.data";
     let intact_disk = CHAIN.create_holder(600).1;
-    let length = intact_disk.open_file(NAME).unwrap().get_length().unwrap();
-    for (offset, is_truncated) in [(length / 2, false), (length - 1000, true)] {
+    for (name, is_truncated) in
+        [("payloads-0000000000.data", false), ("payloads-0000000512.data", true)]
+    {
         let disk = Arc::new(intact_disk.copy_synced());
+        let length = disk.open_file(name).unwrap().get_length().unwrap();
         match is_truncated {
-            true => disk.open_file(NAME).unwrap().set_length(offset).unwrap(),
-            false => disk.make_unreadable(NAME, offset),
+            true => disk.open_file(name).unwrap().set_length(length - 1000).unwrap(),
+            false => disk.make_unreadable(name, length / 2),
         }
         // One disk block has at most 20 of these payloads.
         let failed_counts = [(); 2].map(|()| audit_history(disk.clone()).unwrap().failed_count);

@@ -9,6 +9,7 @@ mod records;
 mod rejoin;
 mod retention;
 mod serving;
+mod shares;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, LazyLock};

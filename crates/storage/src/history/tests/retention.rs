@@ -387,7 +387,9 @@ fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
 
 fn apply_retention(disk: &MemoryDisk, requested: Option<PayloadRetention>) -> HistoryOptions {
     let genesis_root = CHAIN.builder.get_config().genesis_block_root;
-    let payload_retention = PayloadRetention::apply(disk, genesis_root, requested).unwrap();
+    let payload_retention = RetentionOptions { payload_retention: requested, ..Default::default() }
+        .apply(disk, genesis_root, 1)
+        .unwrap();
     HistoryOptions { history_slots: None, payload_retention }
 }
 
@@ -434,33 +436,35 @@ fn only_an_explicit_option_changes_the_stored_retention() {
 #[test]
 fn lower_retention_deletes_payloads_before_its_first_write() {
     let (disk, retention) = (CHAIN.create_holder(8500).1, Some(PayloadRetention::Slots(100)));
+    let update = ShareUpdate {
+        default_share: Default::default(),
+        staking_node: None,
+        first_archived_slot: None,
+        served_epoch_count: 2048,
+    };
+    CHAIN.open_store(disk.clone(), apply_retention(&disk, None)).update_share(update).unwrap();
     // Reading the anchor syncs its two files, which needs no space.
     disk.fail_after(2);
     let genesis_root = CHAIN.builder.get_config().genesis_block_root;
-    PayloadRetention::apply(&*disk, genesis_root, retention).unwrap_err();
+    RetentionOptions { payload_retention: retention, ..Default::default() }
+        .apply(&*disk, genesis_root, 1)
+        .unwrap_err();
     let names = disk.list_files().unwrap().into_iter().filter(|it| it.starts_with("payloads-"));
-    assert!(names.eq(["payloads-0000008192.data", "payloads-0000008192.index"]));
+    let expected =
+        [8192, 8448].map(|slot| ["data", "index"].map(|it| format!("payloads-{slot:010}.{it}")));
+    assert!(names.eq(expected.concat()));
     disk.fail_after(u64::MAX);
     let reader = CHAIN.open_store(disk.clone(), apply_retention(&disk, retention)).get_reader();
     assert!(reader.get_coverage().is_complete());
     assert_eq!(reader.0.withdrawn_count.load(std::sync::atomic::Ordering::Relaxed), 0);
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "slot 8200 against slot 8224: Pruned")]
-    fn joiner_with_history_slots_proves_against_a_checkpoint_before_its_join() {
-        let options = HistoryOptions {
-            history_slots: Some(8300),
-            payload_retention: PayloadRetention::Slots(0),
-        };
-        let mut store = CHAIN.open_store(Arc::default(), options);
-        store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
-        backfill(&mut store, &HOLDER).unwrap();
-        assert!(store.get_reader().get_coverage().is_verified(8200));
-        CHAIN.check_record(&store.get_reader(), 8200, 8224);
-    }
+#[test]
+fn joiner_proves_against_a_checkpoint_before_its_join() {
+    let disk = Arc::<MemoryDisk>::default();
+    let mut store =
+        CHAIN.open_store(disk.clone(), apply_retention(&disk, Some(Retention::Slots(0))));
+    store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    CHAIN.check_record(&store.get_reader(), 8200, 8224);
 }

@@ -220,7 +220,7 @@ fn retention_limits_backfill_and_frees_payload_files() {
     assert_eq!(reader.get_coverage().get_payload_ranges(), [8100..=8299]);
     assert!(matches!(reader.get_record(767, None), Err(HistoryError::Pruned)));
     assert!(reader.get_payload(8100).is_ok());
-    assert_eq!(payloads.list_segments().unwrap(), [7168, 8192]);
+    assert_eq!(payloads.list_segments().unwrap(), [7936, 8192]);
 
     CHAIN.archive(&mut joiner, 8300, 8500).unwrap();
     assert!(reader.get_coverage().is_complete());

@@ -119,7 +119,7 @@ impl NodeClass {
         self.name.clone().unwrap_or_else(|| format!("{:?}", self.role).to_lowercase())
     }
 
-    /// Returns the members' `--history-slots`.
+    /// Returns the slots that the members backfill. Only in a test network does `--history-slots` limit them.
     pub fn get_history_limit(&self) -> u64 {
         let words = Vec::from_iter(self.arguments.iter().flat_map(|word| word.splitn(2, '=')));
         match words.windows(2).rfind(|pair| pair[0] == "--history-slots") {

@@ -16,6 +16,7 @@ use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{FieldRoots, Period, Slot, TreeHash, get_period};
 use rayon::prelude::*;
 
+pub use self::payloads::SLOTS_PER_FILE as SLOTS_PER_UNMIGRATED_PAYLOAD_FILE;
 use self::version_2::{
     LOST_ITEMS_FILE, LostItems, MANIFEST_FILE, RETAINED_ANCHOR_PREFIX, SUFFIX_PREFIX, SuffixRecord,
 };

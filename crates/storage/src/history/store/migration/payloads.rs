@@ -16,7 +16,7 @@ use crate::{Disk, PayloadBatch, StorageError};
 
 pub const FILE_PREFIX: &str = "payloads-";
 const TABLE_COPY_PREFIX: &str = "payload-table-";
-const SLOTS_PER_FILE: u64 = 1024;
+pub const SLOTS_PER_FILE: u64 = 1024;
 const ENTRY_BYTES: u64 = 16;
 /// The move needs a quarter of the file or this much free space, plus one payload.
 const MAX_BATCH_BYTES: u64 = 8 * 1024 * 1024;

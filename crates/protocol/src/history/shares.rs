@@ -1,0 +1,258 @@
+//! Keeps the node's share in step with its stake, announces it, finds the holders of what is missing, and deletes the
+//! surplus that other nodes announce. See `docs/shares.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cassowary_state::Anchor;
+use cassowary_storage::{
+    DiskSpace, HistoryReader, HistoryStore, ShareReport, ShareUpdate, StorageError,
+    get_served_epoch_count,
+};
+use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::p2p::{NetworkCommand, PeerId};
+use cassowary_types::share::{Segment, Share, ShareRecord};
+use cassowary_types::{NetworkConfig, Timestamp, ValidatorIndex};
+use metrics::gauge;
+
+use super::disk_forecast::{DiskForecast, GrowthMeter};
+use super::holder_searches::SearchPlanner;
+use super::holders::Holders;
+use super::jobs::Task;
+use super::outbox::Outbox;
+
+/// A default deletes a segment only while this many connected peers announce it, so never down to a single copy.
+pub const MIN_ANNOUNCED_COPIES: usize = 2;
+/// The least time between two jobs, each of which visits every segment.
+const MIN_JOB_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// The validators for which a node signs, also through a signer.
+#[derive(Clone, Debug)]
+pub struct LocalStake {
+    pub node: PeerId,
+    pub indices: Arc<[ValidatorIndex]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShareStatus {
+    /// The share that the other fields describe.
+    pub share: Share,
+    /// What the node's stake implies. An explicit share can be lower.
+    pub default_share: Share,
+    pub is_complete: bool,
+    pub segment_count: u64,
+    pub stored_segment_count: u64,
+    pub missing_segment_count: u64,
+    pub surplus_segment_count: u64,
+    pub is_at_reserve: bool,
+    /// `None` before the first finalized anchor, and for a disk without a size.
+    pub disk: Option<DiskForecast>,
+}
+
+pub(super) struct ShareTask {
+    update: ShareUpdate,
+    announced_segments: Vec<Segment>,
+}
+
+pub(super) struct ShareOutcome {
+    report: ShareReport,
+    space: Option<DiskSpace>,
+    coverage_version: u64,
+}
+
+impl ShareTask {
+    pub fn run(
+        self,
+        store: &parking_lot::Mutex<HistoryStore>,
+    ) -> Result<ShareOutcome, StorageError> {
+        let mut store = store.lock();
+        let space = store.update_share(self.update)?;
+        store.prune(&self.announced_segments)?;
+        let coverage = store.get_reader().get_coverage();
+        drop(store);
+        Ok(ShareOutcome {
+            report: coverage.build_share_report(),
+            space,
+            coverage_version: coverage.get_version(),
+        })
+    }
+}
+
+fn create_update(
+    anchor: &Anchor,
+    stake: Option<&LocalStake>,
+    config: &NetworkConfig,
+) -> ShareUpdate {
+    let state = &anchor.state;
+    let indices = stake.iter().flat_map(|stake| stake.indices.iter().map(|index| *index as usize));
+    let own_stake = indices
+        .filter(|index| *index < state.get_validator_count())
+        .map(|it| state.get_vote_weight(it))
+        .sum();
+    ShareUpdate {
+        default_share: Share::from_stake(own_stake, state.compute_total_vote_weight()),
+        staking_node: stake.filter(|_| own_stake > 0).map(|stake| stake.node),
+        first_archived_slot: config.schedule.get_first_archived_payload_slot(state.get_rules()),
+        served_epoch_count: get_served_epoch_count(anchor),
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Shares {
+    pub stake: Option<LocalStake>,
+    /// From the newest finalized anchor.
+    update: Option<ShareUpdate>,
+    report: ShareReport,
+    advertised: ShareRecord,
+    /// The version of the coverage that `report` describes. `None` makes a job due.
+    coverage_version: Option<u64>,
+    is_running: bool,
+    /// Whether a finalized anchor has arrived since the running job began.
+    is_update_new: bool,
+    /// Whether the holders or the surplus have changed since they were compared.
+    is_surplus_unchecked: bool,
+    next_job_at: Timestamp,
+    planner: SearchPlanner,
+    growth_meter: GrowthMeter,
+    disk: Option<DiskForecast>,
+    next_warning_at: Timestamp,
+}
+
+impl Shares {
+    pub fn set_finalized(&mut self, anchor: &Anchor, config: &NetworkConfig) {
+        (self.update, self.is_update_new) =
+            (Some(create_update(anchor, self.stake.as_ref(), config)), true);
+        self.planner.renew_surplus_searches();
+    }
+
+    pub fn handle_new_holder(&mut self) {
+        self.is_surplus_unchecked |= !self.report.surplus_segments.is_empty();
+    }
+
+    pub fn get_status(&self) -> ShareStatus {
+        let report = &self.report;
+        ShareStatus {
+            share: report.record.share,
+            default_share: self.update.map_or(Share::NONE, |update| update.default_share),
+            is_complete: report.is_complete,
+            segment_count: report.segment_count,
+            stored_segment_count: report.stored_segment_count,
+            missing_segment_count: report.missing_segments.len() as u64,
+            surplus_segment_count: report.surplus_segments.len() as u64,
+            is_at_reserve: report.record.is_full,
+            disk: self.disk,
+        }
+    }
+
+    fn is_report_outdated(&self, reader: &HistoryReader) -> bool {
+        self.is_update_new || self.coverage_version != Some(reader.get_coverage().get_version())
+    }
+
+    pub fn get_deadline(&self, reader: &HistoryReader) -> Option<Timestamp> {
+        let is_job_due = self.update.is_some()
+            && !self.is_running
+            && (self.is_surplus_unchecked || self.is_report_outdated(reader));
+        is_job_due
+            .then_some(self.next_job_at)
+            .into_iter()
+            .chain(self.planner.get_deadline(&self.report))
+            .min()
+    }
+
+    pub fn poll(
+        &mut self,
+        reader: &HistoryReader,
+        holders: &Holders,
+        received_bytes: u64,
+        outbox: &mut Outbox,
+        now: Timestamp,
+    ) {
+        let Some(update) = self.update else { return };
+        if !self.is_running && now >= self.next_job_at {
+            let is_outdated = self.is_report_outdated(reader);
+            let is_checked = std::mem::take(&mut self.is_surplus_unchecked) || is_outdated;
+            let surplus_segments =
+                self.report.surplus_segments.iter().copied().take_while(|_| is_checked);
+            let announced_segments = Vec::from_iter(
+                surplus_segments
+                    .filter(|it| holders.count_public_copies(*it) >= MIN_ANNOUNCED_COPIES),
+            );
+            if is_outdated || !announced_segments.is_empty() {
+                (self.is_running, self.is_update_new, self.next_job_at) =
+                    (true, false, now + MIN_JOB_INTERVAL);
+                outbox.start_job(Task::UpdateShare(ShareTask { update, announced_segments }));
+            }
+        }
+        if std::mem::replace(&mut self.advertised, self.report.record) != self.report.record {
+            outbox.send_command(NetworkCommand::AdvertiseShare(self.advertised));
+        }
+        for segment in self.planner.select_segments(&self.report, holders, received_bytes, now) {
+            outbox.send_command(NetworkCommand::FindHolders { slot: segment * SLOTS_PER_CHUNK });
+        }
+    }
+
+    pub fn handle_outcome(
+        &mut self,
+        outcome: ShareOutcome,
+        received_bytes: u64,
+        config: &NetworkConfig,
+        now: Timestamp,
+    ) {
+        let previous = std::mem::replace(&mut self.report, outcome.report);
+        (self.is_running, self.coverage_version) = (false, Some(outcome.coverage_version));
+        self.is_surplus_unchecked |= self.report.surplus_segments != previous.surplus_segments;
+        let record_space = |space| {
+            self.growth_meter.record_space(space, received_bytes, config.get_slot_duration(), now)
+        };
+        self.disk = outcome.space.map(record_space);
+        if self.report.is_complete && !previous.missing_segments.is_empty() {
+            tracing::info!(share = %self.report.record.share, "the history share is complete");
+        }
+        if self.report.record.is_full != previous.record.is_full {
+            self.next_warning_at = now;
+        }
+        self.log_warnings(now);
+        self.record_metrics();
+    }
+
+    fn log_warnings(&mut self, now: Timestamp) {
+        let (status, share) = (self.get_status(), self.report.record.share);
+        let Some(disk) = status.disk.filter(|_| now >= self.next_warning_at) else { return };
+        let (available_bytes, reserve_bytes) =
+            (disk.space.available_bytes, disk.space.get_reserve_bytes());
+        if status.is_at_reserve {
+            tracing::error!(
+                available_bytes,
+                reserve_bytes,
+                "the disk is at its reserve, so the node keeps only those new segments that no other nodes announce; it \
+                 resumes once twice the reserve is free"
+            );
+        } else if disk.is_urgent {
+            let days = format_args!("{:.1}", disk.get_remaining_days());
+            tracing::warn!(%days, available_bytes, disk.bytes_per_day, "the disk reaches its reserve within a week; add space");
+        } else if share < status.default_share && status.default_share > Share::MIN_DEFAULT {
+            tracing::warn!(
+                "--history-share is {share}, but the network relies on {} from a node with this stake; `auto` restores that",
+                status.default_share
+            );
+        } else {
+            return;
+        }
+        self.next_warning_at = now + WARNING_INTERVAL;
+    }
+
+    fn record_metrics(&self) {
+        let status = self.get_status();
+        gauge!("cassowary_history_share").set(self.report.record.share.get_fraction());
+        gauge!("cassowary_history_default_share").set(status.default_share.get_fraction());
+        gauge!("cassowary_history_share_complete").set(u8::from(status.is_complete));
+        gauge!("cassowary_history_missing_segments").set(status.missing_segment_count as f64);
+        gauge!("cassowary_history_surplus_segments").set(status.surplus_segment_count as f64);
+        gauge!("cassowary_disk_at_reserve").set(u8::from(status.is_at_reserve));
+        if let Some(disk) = status.disk {
+            gauge!("cassowary_disk_available_bytes").set(disk.space.available_bytes as f64);
+            gauge!("cassowary_disk_remaining_days").set(disk.get_remaining_days());
+        }
+    }
+}

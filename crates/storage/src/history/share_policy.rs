@@ -1,0 +1,217 @@
+//! A node's share and block retention, as its history directory stores them. See `docs/shares.md`.
+
+use std::ops::Range;
+
+use cassowary_history::get_root_prefix;
+use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_EPOCH};
+use cassowary_types::hash::hash_parts;
+use cassowary_types::p2p::PeerId;
+use cassowary_types::share::{Segment, Share, get_segment};
+use cassowary_types::{Root, Slot, get_epoch, get_start_slot};
+
+use super::Retention;
+use super::limits::AUTO_PAYLOAD_RETENTION_SLOTS;
+use super::metadata::{COPY_COUNT, Metadata};
+use crate::{
+    Disk, MAX_REPLAY_EPOCHS, MIN_SERVED_CHECKPOINT_EPOCHS, StorageError, compute_first_served_epoch,
+};
+
+pub(super) const SHARE_FILES: [&str; COPY_COUNT] = ["share-0", "share-1"];
+/// The snapshot before the served checkpoints needs the blocks of up to this many earlier segments.
+pub(super) const KEPT_REPLAY_SEGMENTS: u64 = MAX_REPLAY_EPOCHS * SLOTS_PER_EPOCH / SLOTS_PER_CHUNK;
+
+/// What may happen to stored blocks or payloads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Disposition {
+    Kept,
+    /// They are deleted once other nodes announce them.
+    Surplus,
+    /// An explicit retention deletes them.
+    Expired,
+}
+
+/// What the finalized state and the node's keys imply for its share.
+#[derive(Clone, Copy, Debug)]
+pub struct ShareUpdate {
+    pub default_share: Share,
+    /// The identity of the node, if it has stake.
+    pub staking_node: Option<PeerId>,
+    pub first_archived_slot: Option<Slot>,
+    pub served_epoch_count: u64,
+}
+
+/// The default is that of a directory on which no node has run: it has no share, and keeps every block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub(super) struct SharePolicy {
+    pub seed: u64,
+    /// The identity under which `seed` first had stake, or zero.
+    seed_owner: Root,
+    pub share: Share,
+    /// An explicit share does not follow the stake.
+    pub is_share_explicit: bool,
+    pub block_retention: Retention,
+    /// Blocks and payloads before these slots were stored under another seed or under none, so no share says who else
+    /// has them. They stay until the operator lowers their retention.
+    pub inherited_block_end_slot: Slot,
+    pub inherited_payload_end_slot: Slot,
+    /// `Slot::MAX` while no payload belongs to a share.
+    pub first_archived_slot: Slot,
+    served_epoch_count: u64,
+    /// The payloads from this segment on are surplus, because the disk is at its reserve. Otherwise `Segment::MAX`.
+    pub first_declined_segment: Segment,
+    /// Until the first `ShareUpdate`, any segment may belong to the share.
+    pub is_awaiting_update: bool,
+}
+
+impl Default for SharePolicy {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            seed_owner: Root::ZERO,
+            share: Share::NONE,
+            is_share_explicit: false,
+            block_retention: Retention::All,
+            inherited_block_end_slot: 0,
+            inherited_payload_end_slot: 0,
+            first_archived_slot: Slot::MAX,
+            served_epoch_count: 0,
+            first_declined_segment: Segment::MAX,
+            is_awaiting_update: false,
+        }
+    }
+}
+
+impl SharePolicy {
+    /// Returns the policy of a directory without one, whose anchor is at `anchor_slot`.
+    pub fn new(seed: u64, anchor_slot: Option<Slot>) -> Self {
+        let (share, block_retention) = (Share::MIN_DEFAULT, Retention::Auto);
+        let mut policy = Self {
+            seed,
+            share,
+            block_retention,
+            served_epoch_count: MIN_SERVED_CHECKPOINT_EPOCHS,
+            is_awaiting_update: true,
+            ..Self::default()
+        };
+        anchor_slot.inspect(|slot| policy.inherit_history(*slot));
+        policy
+    }
+
+    fn inherit_history(&mut self, anchor_slot: Slot) {
+        (self.inherited_block_end_slot, self.inherited_payload_end_slot) =
+            (anchor_slot + 1, anchor_slot + 1);
+    }
+
+    /// Returns the first intact copy, which is the newer one.
+    pub fn read(disk: &dyn Disk, metadata: Metadata) -> Result<Option<Self>, StorageError> {
+        SHARE_FILES
+            .into_iter()
+            .find_map(|name| metadata.read_file(disk, name).transpose())
+            .transpose()
+    }
+
+    /// Writes one copy after the other, unless it is up to date.
+    pub fn write(&self, disk: &dyn Disk, metadata: Metadata) -> Result<(), StorageError> {
+        for name in SHARE_FILES {
+            if metadata.read_file(disk, name)? != Some(*self) {
+                metadata.write_file(disk, name, 0, self)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// It never makes a stored item of the share deletable.
+    pub fn apply_update(&mut self, update: ShareUpdate, anchor_slot: Slot) {
+        if let Some(PeerId(owner)) = update.staking_node {
+            // The loss bound needs independent seeds, and operators copy data directories to start further nodes.
+            if !self.seed_owner.is_zero() && self.seed_owner != owner {
+                tracing::warn!(
+                    "another node with stake has used this data directory; drawing a new seed, and keeping all stored history"
+                );
+                let hash = hash_parts(&[&self.seed.to_le_bytes(), owner.as_slice()]);
+                self.seed = get_root_prefix(hash);
+                self.inherit_history(anchor_slot);
+            }
+            self.seed_owner = owner;
+        }
+        if !self.is_share_explicit && update.default_share > self.share {
+            tracing::info!(share = %update.default_share, "the node's stake has raised its history share");
+            self.share = update.default_share;
+        }
+        let first_archived_slot = update.first_archived_slot.unwrap_or(Slot::MAX);
+        if first_archived_slot > self.first_archived_slot {
+            self.inherited_payload_end_slot =
+                self.inherited_payload_end_slot.max(first_archived_slot.min(anchor_slot + 1));
+        }
+        (self.first_archived_slot, self.served_epoch_count, self.is_awaiting_update) =
+            (first_archived_slot, update.served_epoch_count, false);
+    }
+
+    pub fn contains(&self, segment: Segment) -> bool {
+        self.share.contains(self.seed, segment)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.first_declined_segment != Segment::MAX
+    }
+
+    /// Returns the first slot of the blocks that the node needs regardless of its share.
+    pub fn get_first_recent_block_slot(&self, anchor_slot: Slot) -> Slot {
+        let served_slot = get_start_slot(compute_first_served_epoch(
+            get_epoch(anchor_slot),
+            self.served_epoch_count,
+        ));
+        match self.block_retention {
+            Retention::Auto => served_slot,
+            retention => served_slot.min(retention.get_first_kept_slot(anchor_slot)),
+        }
+    }
+
+    /// The validators of an earlier slot may have kept no share, so a default deletes nothing there.
+    fn classify_unneeded(&self, retention: Retention, first_slot: Slot) -> Disposition {
+        match retention {
+            Retention::Slots(_) => Disposition::Expired,
+            Retention::Auto if first_slot >= self.first_archived_slot => Disposition::Surplus,
+            Retention::Auto | Retention::All => Disposition::Kept,
+        }
+    }
+
+    pub fn classify_blocks(&self, segment: Segment, anchor_slot: Slot) -> Disposition {
+        let first_slot = segment * SLOTS_PER_CHUNK;
+        let is_kept = self.is_awaiting_update
+            || first_slot < self.inherited_block_end_slot
+            || segment + KEPT_REPLAY_SEGMENTS
+                >= get_segment(self.get_first_recent_block_slot(anchor_slot))
+            || self.contains(segment);
+        if is_kept {
+            Disposition::Kept
+        } else {
+            self.classify_unneeded(self.block_retention, first_slot)
+        }
+    }
+
+    /// `slots` lie in one segment, and are kept if any of them is.
+    pub fn classify_payloads(
+        &self,
+        slots: Range<Slot>,
+        retention: Retention,
+        anchor_slot: Slot,
+    ) -> Disposition {
+        let segment = get_segment(slots.start);
+        let first_retained_slot = match retention {
+            Retention::Auto => anchor_slot.saturating_sub(AUTO_PAYLOAD_RETENTION_SLOTS),
+            _ => retention.get_first_kept_slot(anchor_slot),
+        };
+        let is_in_share = slots.end > self.first_archived_slot && self.contains(segment);
+        if self.is_awaiting_update || slots.start < self.inherited_payload_end_slot {
+            Disposition::Kept
+        } else if slots.end <= first_retained_slot && !is_in_share {
+            self.classify_unneeded(retention, slots.start)
+        } else if segment >= self.first_declined_segment && slots.start >= self.first_archived_slot
+        {
+            Disposition::Surplus
+        } else {
+            Disposition::Kept
+        }
+    }
+}

@@ -1,0 +1,321 @@
+//! What a share keeps, fetches, announces and deletes.
+
+use std::sync::atomic::Ordering;
+
+use cassowary_types::p2p::PeerId;
+use cassowary_types::share::{Segment, Share, get_segment};
+
+use super::*;
+use crate::DiskSpace;
+
+const SEED: u64 = 3;
+const END_SEGMENT: Segment = get_segment(LAST_SLOT);
+/// The blocks of these segments are older than the served checkpoints of `create_update`, and their snapshot.
+const OLD_SEGMENTS: Range<Segment> = 0..112;
+
+fn create_update(share: &str) -> ShareUpdate {
+    ShareUpdate {
+        default_share: share.parse().unwrap(),
+        staking_node: None,
+        first_archived_slot: Some(0),
+        served_epoch_count: 256,
+    }
+}
+
+fn start_node(disk: &Arc<MemoryDisk>, options: RetentionOptions) -> HistoryStore {
+    let payload_retention =
+        options.apply(&**disk, CHAIN.builder.get_config().genesis_block_root, SEED).unwrap();
+    CHAIN.open_store(disk.clone(), HistoryOptions { history_slots: None, payload_retention })
+}
+
+/// Returns a node that has followed the whole chain, and has deleted only what its options expire.
+fn create_follower(
+    options: RetentionOptions,
+    update: ShareUpdate,
+) -> (HistoryStore, Arc<MemoryDisk>) {
+    let disk = Arc::default();
+    let mut store = start_node(&disk, options);
+    store.update_share(update).unwrap();
+    CHAIN.put_payloads(&store, 0..=LAST_SLOT).unwrap();
+    CHAIN.archive(&mut store, 0, LAST_SLOT).unwrap();
+    (store, disk)
+}
+
+/// Restarts the node, and tells it that other nodes announce every segment.
+fn restart_and_prune(
+    disk: &Arc<MemoryDisk>,
+    options: RetentionOptions,
+    update: ShareUpdate,
+) -> HistoryStore {
+    let mut store = start_node(disk, options);
+    store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+    store.update_share(update).unwrap();
+    store.prune(&Vec::from_iter(0..=END_SEGMENT)).unwrap();
+    store
+}
+
+fn build_report(store: &HistoryStore) -> ShareReport {
+    store.get_reader().get_coverage().build_share_report()
+}
+
+/// Checks every block and payload against the chain. Those of `OLD_SEGMENTS` must be stored if and only if the two
+/// functions accept their segment.
+#[track_caller]
+fn check_stored(
+    store: &HistoryStore,
+    has_blocks: impl Fn(Segment) -> bool,
+    has_payloads: impl Fn(Segment) -> bool,
+) {
+    let reader = store.get_reader();
+    for built in CHAIN.blocks.iter().filter(|built| built.header.slot < LAST_SLOT) {
+        let (slot, segment) = (built.header.slot, get_segment(built.header.slot));
+        let is_old = OLD_SEGMENTS.contains(&segment);
+        match reader.get_block(slot) {
+            Err(HistoryError::NotHeld) => {
+                assert!(is_old && !has_blocks(segment), "block {slot} is absent")
+            }
+            result => assert!(
+                result.unwrap() == *built.block && (!is_old || has_blocks(segment)),
+                "block {slot} is stored"
+            ),
+        }
+        match reader.get_payload(slot) {
+            Err(HistoryError::NotFound(_)) => {
+                assert_eq!(CHAIN.is_payload_included(slot), Some(false))
+            }
+            Err(HistoryError::NotHeld | HistoryError::Pruned) => {
+                assert!(
+                    slot < LAST_SLOT - 8192 && !has_payloads(segment),
+                    "payload {slot} is absent"
+                )
+            }
+            result => assert!(
+                result.unwrap() == *built.envelope && (!is_old || has_payloads(segment)),
+                "payload {slot} is stored"
+            ),
+        }
+    }
+    assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0);
+}
+
+fn is_in_share(share: &str) -> impl Fn(Segment) -> bool + Copy {
+    let share: Share = share.parse().unwrap();
+    move |segment| share.contains(SEED, segment)
+}
+
+fn set_share(text: &str) -> RetentionOptions {
+    RetentionOptions { share: Some(text.parse().unwrap()), ..Default::default() }
+}
+
+#[test]
+fn default_deletes_only_announced_segments_outside_the_share() {
+    let (mut store, disk) = create_follower(Default::default(), create_update("0.5"));
+    let is_held = is_in_share("0.5");
+    store.prune(&[]).unwrap();
+    check_stored(&store, |_| true, |_| true);
+    let report = build_report(&store);
+    assert!(report.is_complete && report.record.has_surplus);
+    assert!((0..END_SEGMENT).all(|it| report.record.announces(it) == is_held(it)));
+    let surplus_segment = *report.surplus_segments.first().unwrap();
+    let held_segment = (0..3).chain(31..34).find(|it| is_held(*it)).unwrap();
+    store.prune(&[surplus_segment.min(held_segment), surplus_segment.max(held_segment)]).unwrap();
+    check_stored(&store, |it| it != surplus_segment, |it| it != surplus_segment);
+
+    let store = restart_and_prune(&disk, Default::default(), create_update("0.5"));
+    check_stored(&store, is_held, is_held);
+    let report = build_report(&store);
+    assert!(report.is_complete && !report.record.has_surplus && report.surplus_segments.is_empty());
+    let old_files = store.get_payload_store().list_segments().unwrap().into_iter().map(get_segment);
+    assert!(old_files.filter(|it| OLD_SEGMENTS.contains(it)).all(is_held));
+    CHAIN.check_verified_ranges(&store.get_reader(), 997);
+}
+
+#[test]
+fn default_deletes_nothing_before_the_first_archived_slot() {
+    for (first_archived_slot, first_deleted_segment) in [(None, Segment::MAX), (Some(8001), 32)] {
+        let update = ShareUpdate { first_archived_slot, ..create_update("0") };
+        let store = restart_and_prune(
+            &create_follower(set_share("0"), update).1,
+            Default::default(),
+            update,
+        );
+        check_stored(&store, |it| it < first_deleted_segment, |it| it < first_deleted_segment);
+    }
+}
+
+#[test]
+fn share_survives_a_start_without_keys_or_options_and_damage_to_one_copy() {
+    let retention =
+        RetentionOptions { payload_retention: Some(Retention::Slots(8400)), ..Default::default() };
+    let disk = create_follower(retention, create_update("0.5")).1;
+    for name in ["share-0", "share-1", "share-0"] {
+        disk.open_file(name).unwrap().write_at(60, b"damage").unwrap();
+        let store = restart_and_prune(&disk, Default::default(), create_update("0.015625"));
+        check_stored(&store, is_in_share("0.5"), is_in_share("0.5"));
+    }
+}
+
+#[test]
+fn history_without_a_seed_stays_until_its_retention_is_lowered() {
+    let (disk, update) = (CHAIN.create_holder(LAST_SLOT).1, create_update("0.25"));
+    check_stored(&restart_and_prune(&disk, Default::default(), update), |_| true, |_| true);
+    let options =
+        RetentionOptions { block_retention: Some(Retention::Slots(0)), ..Default::default() };
+    check_stored(&restart_and_prune(&disk, options, update), is_in_share("0.25"), |_| true);
+    let options =
+        RetentionOptions { payload_retention: Some(Retention::Slots(8400)), ..Default::default() };
+    check_stored(
+        &restart_and_prune(&disk, options, update),
+        is_in_share("0.25"),
+        is_in_share("0.25"),
+    );
+}
+
+#[test]
+fn explicit_retention_waits_for_the_stake_of_a_new_seed() {
+    let options =
+        RetentionOptions { payload_retention: Some(Retention::Slots(0)), ..Default::default() };
+    let disk = CHAIN.create_holder(LAST_SLOT).1;
+    check_stored(&restart_and_prune(&disk, options, create_update("1")), |_| true, |_| true);
+    ["share-0", "share-1"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+    check_stored(&restart_and_prune(&disk, options, create_update("0")), |_| true, |_| true);
+}
+
+#[test]
+fn lower_share_deletes_payloads_before_its_first_write_and_stays_below_the_stake() {
+    let (disk, update) =
+        (create_follower(Default::default(), create_update("1")).1, create_update("1"));
+    disk.fail_after(2);
+    set_share("0.25")
+        .apply(&*disk, CHAIN.builder.get_config().genesis_block_root, SEED)
+        .unwrap_err();
+    disk.fail_after(u64::MAX);
+    let file_count = disk.list_files().unwrap().len();
+    check_stored(&start_node(&disk, set_share("0.25")), |_| true, is_in_share("0.25"));
+    assert_eq!(disk.list_files().unwrap().len(), file_count);
+    check_stored(
+        &restart_and_prune(&disk, Default::default(), update),
+        is_in_share("0.25"),
+        is_in_share("0.25"),
+    );
+    let report = build_report(&restart_and_prune(&disk, set_share("auto"), update));
+    assert!(report.record.share == Share::ALL && !report.is_complete);
+}
+
+fn fetch_share(store: &mut HistoryStore) {
+    backfill(store, &HOLDER).unwrap();
+    for request in store.get_reader().get_coverage().get_missing_share_payloads() {
+        fetch_payloads(store, &HOLDER, &request).unwrap();
+    }
+    store.commit().unwrap();
+}
+
+#[test]
+fn joiner_fetches_exactly_its_share_and_announces_only_what_it_stores() {
+    let mut store = start_node(&Arc::default(), Default::default());
+    store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+    for share in ["0.5", "1"] {
+        store.update_share(create_update(share)).unwrap();
+        backfill(&mut store, &HOLDER).unwrap();
+        let (coverage, report) = (store.get_reader().get_coverage(), build_report(&store));
+        assert!(
+            coverage.is_complete() && !report.is_complete && !report.missing_segments.is_empty()
+        );
+        assert!(
+            report
+                .missing_segments
+                .iter()
+                .all(|it| report.record.contains(*it) && !report.record.announces(*it))
+        );
+        fetch_share(&mut store);
+        check_stored(&store, is_in_share(share), is_in_share(share));
+        let report = build_report(&store);
+        assert!(report.is_complete && report.stored_segment_count == report.segment_count);
+    }
+}
+
+#[test]
+fn only_a_payload_before_the_first_archived_slot_is_gone_for_good() {
+    let mut store = start_node(&Arc::default(), set_share("0"));
+    store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    let reader = store.get_reader();
+    assert!(matches!(reader.get_payload(8001), Err(HistoryError::NotYetVerified)));
+    store
+        .update_share(ShareUpdate { first_archived_slot: Some(8002), ..create_update("0") })
+        .unwrap();
+    assert!(matches!(reader.get_payload(8001), Err(HistoryError::Pruned)));
+    assert!(matches!(reader.get_payload(8002), Err(HistoryError::NotHeld)));
+}
+
+#[test]
+fn copy_of_a_directory_gets_its_own_seed_only_with_other_stake() {
+    let create_update = |byte: Option<u8>| ShareUpdate {
+        staking_node: byte.map(|it| PeerId(Root::repeat_byte(it))),
+        ..create_update("0.5")
+    };
+    let disk = create_follower(Default::default(), create_update(Some(1))).1;
+    for (byte, is_seed_kept) in [(None, true), (Some(1), true), (Some(2), false)] {
+        let store = restart_and_prune(&disk, Default::default(), create_update(byte));
+        assert_eq!(build_report(&store).record.seed == SEED, is_seed_kept);
+        check_stored(&store, is_in_share("0.5"), is_in_share("0.5"));
+    }
+}
+
+#[test]
+fn full_node_never_announces_a_segment_that_it_may_delete_and_refills_after_recovery() {
+    let (disk, update) = (Arc::<MemoryDisk>::default(), create_update("1"));
+    let set_available_bytes =
+        |available_bytes| disk.set_space(DiskSpace { total_bytes: 1000, available_bytes });
+    let mut store = start_node(&disk, Default::default());
+    CHAIN.archive(&mut store, 0, 8300).unwrap();
+    set_available_bytes(49);
+    store.update_share(update).unwrap();
+    CHAIN.archive(&mut store, 8300, LAST_SLOT).unwrap();
+    store.prune(&[]).unwrap();
+    check_stored(&store, |_| true, |_| true);
+    let report = build_report(&store);
+    assert!(report.record.is_full && !report.is_complete && report.surplus_segments[0] == 32);
+    assert!((0..END_SEGMENT).all(|it| report.record.announces(it) == (it < 32)));
+
+    set_available_bytes(99);
+    let mut store = restart_and_prune(&disk, Default::default(), update);
+    let (reader, coverage) = (store.get_reader(), store.get_reader().get_coverage());
+    assert!(reader.get_payload(8100).is_ok() && reader.get_payload(LAST_SLOT - 3).is_ok());
+    assert!(
+        reader.get_block(8300).is_ok()
+            && matches!(reader.get_payload(8300), Err(HistoryError::NotHeld))
+    );
+    assert!(coverage.is_complete() && coverage.get_missing_share_payloads().is_empty());
+
+    set_available_bytes(100);
+    store.update_share(update).unwrap();
+    fetch_share(&mut store);
+    check_stored(&store, |_| true, |_| true);
+    assert!(build_report(&store).is_complete);
+}
+
+#[test]
+fn power_loss_at_any_write_of_a_deletion_keeps_the_share_and_leaks_no_file() {
+    let (disk, update) =
+        (create_follower(Default::default(), create_update("0.5")).1, create_update("0.5"));
+    for write_count in 0.. {
+        let disk = Arc::new(disk.copy_synced());
+        let mut store = start_node(&disk, Default::default());
+        store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+        let original = disk.copy_synced();
+        disk.fail_after(write_count);
+        let result = store.prune(&Vec::from_iter(0..END_SEGMENT));
+        let disk = Arc::new(disk.copy_synced());
+        // Removals are not synced.
+        copy_files(&original, &disk, "payloads-");
+        let store = restart_and_prune(&disk, Default::default(), update);
+        check_stored(&store, is_in_share("0.5"), is_in_share("0.5"));
+        let segments =
+            store.get_payload_store().list_segments().unwrap().into_iter().map(get_segment);
+        assert!(segments.filter(|it| OLD_SEGMENTS.contains(it)).all(is_in_share("0.5")));
+        if result.is_ok() {
+            return assert!(write_count > 1);
+        }
+    }
+}
