@@ -84,6 +84,33 @@ paths:
                       peers: { type: array, items: { $ref: "#/components/schemas/Peer" } }
                       bans: { type: array, items: { $ref: "#/components/schemas/Ban" } }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/local_validators:
+    get:
+      operationId: getLocalValidators
+      summary: The node's own validators, with their balances, rewards and missed duties
+      description: Duplicates come first, then those with the most missed duties, and last the keys without an index.
+      parameters:
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, maximum: 18446744073709551615, default: 0 } }
+        - { name: count, in: query, schema: { type: integer, minimum: 1, maximum: 2048, default: 100 } }
+      responses:
+        "200":
+          description: One page, and the totals of all keys. See validators.md.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [count, balance, duties, validators]
+                    properties:
+                      count: { $ref: "#/components/schemas/Uint64" }
+                      balance: { $ref: "#/components/schemas/Uint64" }
+                      duties: { $ref: "#/components/schemas/DutyCounts" }
+                      validators: { type: array, items: { $ref: "#/components/schemas/LocalValidator" } }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/rules:
     get:
       operationId: getRules
@@ -602,6 +629,33 @@ components:
                 branch: { $ref: "#/components/schemas/Branch" }
                 bid: { $ref: "#/components/schemas/Bid" }
                 bid_branch: { $ref: "#/components/schemas/Branch" }
+    Outcomes:
+      type: object
+      required: [included, missed]
+      properties:
+        included: { $ref: "#/components/schemas/Uint64" }
+        missed: { $ref: "#/components/schemas/Uint64" }
+    DutyCounts:
+      description: Since the node's start, or since the key's arrival. Amounts are in Gwei.
+      type: object
+      required: [votes, blocks, sync_votes, rewards, penalties]
+      properties:
+        votes: { $ref: "#/components/schemas/Outcomes" }
+        blocks: { $ref: "#/components/schemas/Outcomes" }
+        sync_votes: { $ref: "#/components/schemas/Outcomes" }
+        rewards: { $ref: "#/components/schemas/Uint64" }
+        penalties: { $ref: "#/components/schemas/Uint64" }
+    LocalValidator:
+      description: A key without a validator index has the status `unknown`, and only the required fields.
+      type: object
+      required: [pubkey, status]
+      properties:
+        pubkey: { type: string, pattern: "^0x[0-9a-f]{96}$" }
+        status: { type: string }
+        index: { $ref: "#/components/schemas/Uint64" }
+        balance: { $ref: "#/components/schemas/Uint64" }
+        duplicate: { type: boolean }
+        duties: { $ref: "#/components/schemas/DutyCounts" }
     Peer:
       type: object
       required: [peer_id, address, direction, score, protected, history]

@@ -9,6 +9,7 @@ use cassowary_network::Network;
 use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
 use cassowary_protocol::history::{HistoryProgress, RootRequest};
 use cassowary_protocol::operations::OperationRefusal;
+use cassowary_protocol::signer::KeyList;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StateArchive, StorageError};
 use cassowary_types::p2p::Topic;
@@ -33,6 +34,8 @@ pub struct ChainStatus {
     /// `Waiting` exactly if `snapshot` is `None`.
     pub readiness: Readiness,
     pub signing: SigningStatus,
+    /// The keys of the node, or of its signer.
+    pub key_list: Arc<KeyList>,
     /// Like `expiry_time`, for `signing`. It is later while only the data disk stalls, and earlier while only
     /// the keys disk does.
     pub signing_expiry_time: Timestamp,

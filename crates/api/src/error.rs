@@ -18,6 +18,10 @@ pub(crate) enum ApiError {
     /// Only for data that provably does not exist. That the node lacks it proves nothing.
     #[error("{0}")]
     NotFound(String),
+    #[error("expected the header Authorization: Bearer TOKEN")]
+    NoToken,
+    #[error("the token is wrong")]
+    WrongToken,
     #[error("the route does not support this method")]
     MethodNotAllowed,
     #[error("expected an Accept header that allows {0}")]
@@ -94,6 +98,8 @@ impl ApiError {
         match self {
             Self::BadRequest(_) => StatusCode::BAD_REQUEST,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
+            Self::NoToken => StatusCode::UNAUTHORIZED,
+            Self::WrongToken => StatusCode::FORBIDDEN,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::NotAcceptable(_) => StatusCode::NOT_ACCEPTABLE,
             Self::Gone { .. } => StatusCode::GONE,

@@ -134,6 +134,16 @@ pub const MAX_VALIDATOR_ID_COUNT: usize = 64;
 pub const MAX_VALIDATOR_PAGE_COUNT: u64 = 2048;
 /// The body of the `POST` form. It fits that many public keys.
 pub const MAX_VALIDATOR_FILTER_BYTES: usize = 256 * 1024;
+/// The validators with series of their own in the metrics.
+pub const MAX_LABELLED_VALIDATOR_COUNT: usize = 64;
+
+/// The recent epochs whose rewards a node keeps. Beyond the minimum, which reaches a finalized one, the rewards of
+/// votes must fit `MAX_REWARD_BYTES`, at one byte a validator and epoch.
+pub const MAX_REWARD_EPOCH_COUNT: u64 = 64;
+pub const MIN_REWARD_EPOCH_COUNT: u64 = 5;
+pub const MAX_REWARD_BYTES: usize = 4 * 1024 * 1024;
+/// A longer gap in the rewards is not filled.
+pub const MAX_REWARD_REPLAY_SLOTS: u64 = 512;
 
 pub const DEFAULT_CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Below `REQUEST_HEAD_TIMEOUT`, so that the client never reuses a connection as it closes.

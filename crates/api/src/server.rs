@@ -32,6 +32,7 @@ use crate::limits::{
 };
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
+use crate::monitor::Monitor;
 use crate::query::PacedQuery;
 use crate::routes::{BidCache, RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
@@ -52,6 +53,7 @@ pub(crate) struct Server {
     pub status: StatusReader,
     pub metrics: PrometheusHandle,
     pub events: EventHub,
+    pub monitor: Monitor,
     pub finality_update: EncodingCache<LightClientFinalityUpdate>,
     pub optimistic_update: EncodingCache<LightClientOptimisticUpdate>,
     /// The lowest attested slot of the next `light_client_optimistic_update` event.
@@ -95,6 +97,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         network: context.network,
         metrics: context.metrics,
         events: EventHub::new(max_connection_count * MAX_SUBSCRIBER_COUNT / MAX_CONNECTION_COUNT),
+        monitor: Monitor::default(),
         finality_update: EncodingCache::default(),
         optimistic_update: EncodingCache::default(),
         next_attested_slot: AtomicU64::new(0),
@@ -120,6 +123,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
     tokio::join!(
         accept_connections(listener, router, max_connection_count, Arc::clone(&server.memory)),
         server.publish_events(context.events),
+        Monitor::run(Arc::clone(&server)),
     );
 }
 

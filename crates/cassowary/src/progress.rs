@@ -1,6 +1,6 @@
 //! The progress of a command's long loop, on standard error.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -24,8 +24,13 @@ impl Progress {
 
     /// Counts one finished item, and returns its `result`.
     pub fn count_item<T>(&self, result: T) -> T {
+        self.count_items(1);
+        result
+    }
+
+    fn count_items(&self, new_count: usize) {
         let (count, report_time) = &mut *self.state.lock();
-        *count += 1;
+        *count += new_count;
         if report_time.elapsed() >= REPORT_INTERVAL {
             *report_time = Instant::now();
             let Self { label, total_count, start_time, .. } = self;
@@ -34,6 +39,14 @@ impl Progress {
             let mut output = std::io::stderr();
             _ = writeln!(output, "{label}: {count} of {total_count}, about {seconds:.0} s left");
         }
-        result
+    }
+}
+
+/// Counts the bytes that it reads.
+pub struct ProgressReader<Reader>(pub Reader, pub Progress);
+
+impl<Reader: Read> Read for ProgressReader<Reader> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        self.0.read(buffer).inspect(|length| self.1.count_items(*length))
     }
 }

@@ -17,7 +17,7 @@ use crate::fixture::FIXTURE;
 use crate::shards::{SEAL_KEY, draw_seal};
 
 /// Each `$` is a parameter.
-const PATHS: [&str; 25] = [
+const PATHS: [&str; 27] = [
     "cassowary/v1/history/$?",
     "cassowary/v1/history/$?trusted_root=$",
     "cassowary/v1/history?start_slot=$&count=$",
@@ -42,6 +42,8 @@ const PATHS: [&str; 25] = [
     "eth/v2/validator/duties/proposer/$",
     "eth/v1/beacon/light_client/bootstrap/$",
     "eth/v1/beacon/light_client/updates?start_period=$&count=$",
+    "eth/v1/beacon/rewards/blocks/$",
+    "cassowary/v1/local_validators?offset=$&count=$",
     "eth/v1/events?topics=$",
 ];
 const WORDS: [&str; 8] =
@@ -63,6 +65,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         signing_expiry_time: std::time::Duration::MAX,
         stored_finalized: None,
         signing: Default::default(),
+        key_list: Default::default(),
         readiness: cassowary_protocol::Readiness::Current,
     };
     let ((event_sender, events), (network, channels)) =
@@ -138,9 +141,16 @@ fn draw_upload(input: &mut Input) -> (String, &'static str, Vec<u8>) {
             json!({ "ids": ids }).to_string().into(),
         ),
         _ => {
-            let route = input.choose(&["duties/attester", "duties/sync", "duties/ptc", "liveness"]);
+            let route = input.choose(&[
+                "validator/duties/attester",
+                "validator/duties/sync",
+                "validator/duties/ptc",
+                "validator/liveness",
+                "beacon/rewards/attestations",
+                "beacon/rewards/sync_committee",
+            ]);
             let epoch = input.vary(get_epoch(FIXTURE.snapshot.head_state.get_slot()));
-            (format!("eth/v1/validator/{route}/{epoch}"), json, ids.to_string().into())
+            (format!("eth/v1/{route}/{epoch}"), json, ids.to_string().into())
         }
     }
 }

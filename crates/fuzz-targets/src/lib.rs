@@ -9,6 +9,7 @@ mod fixture;
 mod history_items;
 mod history_service;
 mod input;
+mod keystores;
 mod ledger;
 mod light_client;
 mod node;
@@ -24,13 +25,15 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 22] = [
+pub const TARGETS: [(&str, Target); 24] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("blocks", history_items::check_blocks),
     ("chunk", history_items::check_chunk),
     ("history-record", light_client::check_history_record),
     ("history-service", history_service::check_backfill),
+    ("interchange", keystores::check_interchange),
+    ("keystore", keystores::check_keystore),
     ("light-client", light_client::check_updates),
     ("node", node::check_messages),
     ("packed-payload", light_client::check_packed_payload),

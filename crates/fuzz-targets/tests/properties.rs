@@ -55,6 +55,12 @@ fn damaged_files_never_yield_other_data() {
 }
 
 #[test]
+fn edited_keystore_or_history_yields_no_other_key_and_no_lower_bound() {
+    check_target("keystore", 3000, 64);
+    check_target("interchange", 3000, 64);
+}
+
+#[test]
 fn relay_delivers_only_the_published_payload() {
     check_target("relay", 300, 1024);
 }

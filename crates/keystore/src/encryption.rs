@@ -97,8 +97,10 @@ impl Kdf {
                 let factors = [n.saturating_add(p.into()), r.into(), p.into()];
                 let work = factors.into_iter().fold(1, u64::saturating_mul);
                 let is_allowed = n > 1 && n.is_power_of_two() && work <= MAX_SCRYPT_WORK;
-                let parameters = scrypt::Params::new(n.trailing_zeros() as u8, r, p).ok();
-                (parameters.filter(|_| is_allowed))
+                // `Params::new` can overflow beyond the limit.
+                let parameters =
+                    is_allowed.then(|| scrypt::Params::new(n.trailing_zeros() as u8, r, p).ok());
+                (parameters.flatten())
                     .and_then(|it| scrypt::scrypt(password.as_bytes(), salt, &it, output).ok())
                     .ok_or(DecryptError::ScryptCost { n, r, p })?;
             }

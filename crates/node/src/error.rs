@@ -52,6 +52,12 @@ pub enum NodeError {
          this node another one"
     )]
     KeysBesideSigner(PathBuf),
+    #[error(transparent)]
+    Token(#[from] crate::signer::TokenError),
+    #[error(
+        "the token in {0} cannot be sent in a header; expected ASCII without spaces, such as hexadecimal"
+    )]
+    KeymanagerToken(PathBuf),
     #[error("cannot install the metrics recorder: {0}")]
     Metrics(#[from] metrics_exporter_prometheus::BuildError),
     #[error("cannot use the checkpoint from {origin}")]

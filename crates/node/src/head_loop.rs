@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
+use cassowary_api::keymanager::SignerTask;
 use cassowary_api::schema::BidParent;
 use cassowary_api::{ChainStatus, EventSender, ForkChoiceDump, NodeEvent, Query};
 use cassowary_network::{Channel, DeadlineTimer, DeferrableWaker, defer_wakeups};
@@ -34,6 +35,8 @@ pub struct HeadLoop {
     pub clock: Clock,
     pub channels: HeadChannels,
     pub query_receiver: mpsc::Receiver<Query>,
+    /// Of the Keymanager API.
+    pub signer_tasks: mpsc::Receiver<SignerTask>,
 }
 
 /// Connects the node to the network, history and API threads.
@@ -106,7 +109,8 @@ impl HeadLoop {
             let stored_finalized = self.channels.chain_status.load().stored_finalized;
             let validator_count = self.node.get_signing_status().validator_count;
             let status = ChainStatus::create_waiting(stored_finalized, validator_count);
-            self.channels.chain_status.store(Arc::new(status));
+            let key_list = self.node.get_key_list().clone();
+            self.channels.chain_status.store(Arc::new(ChainStatus { key_list, ..status }));
             self.channels.event_sender.set_current(false);
             self.node = self.node.repair(error, (self.clock)())?;
         }
@@ -138,6 +142,9 @@ impl HeadLoop {
                 }
                 () = self.channels.disk_job_ended.notified() => {}
                 Some(query) = self.query_receiver.recv() => self.handle_query(query).await?,
+                Some(task) = self.signer_tasks.recv() => {
+                    task(self.node.get_signer_mut()?, (self.clock)()).map_err(ProtocolError::from)?;
+                }
                 result = poll_fn(|context| timer.poll_deadline(context, deadline)),
                     if !delay.is_zero() => result?,
                 // An expired timer would not let the runtime poll the other sources.
@@ -246,6 +253,7 @@ impl Driver for HeadChannels {
         let is_published = published.stored_finalized == stored_finalized
             && published.readiness == readiness
             && published.signing == signing
+            && Arc::ptr_eq(&published.key_list, node.get_key_list())
             && published.signing_expiry_time.abs_diff(signing_expiry_time)
                 < EXPIRY_RENEWAL_INTERVAL
             && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
@@ -257,6 +265,7 @@ impl Driver for HeadChannels {
                 stored_finalized,
                 readiness,
                 signing,
+                key_list: node.get_key_list().clone(),
                 signing_expiry_time,
             }));
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::state_file::{read_state_file, write_state_file};
 use crate::{Environment, NodeError, NodeOptions};
 
-/// The file of the data directory that exists while the node has validators.
+/// The file of the data directory that exists while the node has validators, or can import some.
 const NOTE_FILE: &str = "keys_directory.json";
 const NOTE_FORMAT_VERSION: u32 = 1;
 
@@ -22,7 +22,7 @@ struct Note {
 pub fn open_keys_directory(
     options: &NodeOptions,
     environment: &Environment,
-) -> Result<KeyStore, NodeError> {
+) -> Result<(KeyStore, KeyFile), NodeError> {
     let NodeOptions { config, data_directory, keys_directory, keys_password, .. } = options;
     let note = Note {
         data_directory: data_directory.canonicalize()?,
@@ -44,7 +44,7 @@ pub fn open_keys_directory(
                 note: note_path,
             });
         }
-        if keys_password.is_some() {
+        if keys_password.is_some() && options.keymanager.is_none() {
             return Err(NodeError::PasswordWithoutKeys(key_file));
         }
     }
@@ -54,7 +54,7 @@ pub fn open_keys_directory(
     }
     let disk = environment.open_disk(keys_directory).map_err(KeysError::from)?;
     let keys = KeyStore::open_locked_directory(disk, &key_file, config)?;
-    let result = match (keys.validators.is_empty(), last_note) {
+    let result = match (keys.validators.is_empty() && options.keymanager.is_none(), last_note) {
         (true, Some(_)) => std::fs::remove_file(&note_path),
         (false, last_note) if last_note.as_ref() != Some(&note) => {
             write_state_file(&note_path, NOTE_FORMAT_VERSION, &note)
@@ -63,5 +63,5 @@ pub fn open_keys_directory(
     };
     // A full disk must not stop the start that frees space.
     _ = result.inspect_err(|error| tracing::warn!(%error, "cannot update {}", note_path.display()));
-    Ok(keys)
+    Ok((keys, key_file))
 }

@@ -22,6 +22,7 @@ pub struct NodeOptions {
     pub keys_directory: PathBuf,
     /// Of the key file in `keys_directory`, if that is encrypted.
     pub keys_password: Option<Password>,
+    pub keymanager: Option<crate::KeymanagerOptions>,
     /// The separate signer of a node without validator keys.
     pub signer: Option<crate::signer::SignerLinkOptions>,
     pub checkpoint: Option<Checkpoint>,

@@ -27,6 +27,7 @@ use crate::head_loop::{HeadChannels, HeadLoop};
 use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores, LocalStake};
 use crate::join::Join;
 use crate::key_cache::start_caching_keys;
+use crate::keymanager::start_keymanager;
 use crate::keys_directory::open_keys_directory;
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
@@ -34,7 +35,6 @@ use crate::rules::{adopt_schedule, read_trusted_epoch, record_trust};
 use crate::signer::SignerLink;
 use crate::state_archive::{open_state_archive, start_extending_archive};
 use crate::status_line::log_status_lines;
-use crate::vote_metrics::VoteMetrics;
 use crate::{Environment, NodeError, NodeOptions};
 
 const MAX_API_THREAD_COUNT: usize = 4;
@@ -150,11 +150,7 @@ fn create_api_context(
 }
 
 /// Serves the API, the status line and the metrics on their own threads until the process ends.
-fn start_api(
-    listener: std::net::TcpListener,
-    context: ApiContext,
-    keys: &KeyStore,
-) -> std::io::Result<()> {
+fn start_api(listener: std::net::TcpListener, context: ApiContext) -> std::io::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(core_count.min(MAX_API_THREAD_COUNT))
@@ -176,15 +172,6 @@ fn start_api(
         }
     });
     runtime.spawn(log_status_lines(context.config.clone(), StatusReader::new(&context)));
-    let vote_metrics = VoteMetrics {
-        config: context.config.clone(),
-        chain_status: context.chain_status.clone(),
-        chain_store: context.chain_store.clone(),
-        history: context.history.clone(),
-    };
-    let indices = keys.get_keys().iter().map(|key| key.index).collect();
-    runtime
-        .spawn(vote_metrics.record_votes(indices, keys.validators.iter_pending_keys().collect()));
     runtime.spawn(cassowary_api::serve(listener, context));
     // A runtime cannot be dropped inside another one.
     std::mem::forget(runtime);
@@ -228,10 +215,11 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     prioritize_head_threads();
     let metrics = PrometheusBuilder::new().install_recorder()?;
     let mut stores = open_stores(&options, &environment)?;
-    let keys = open_keys_directory(&options, &environment)?;
+    let (keys, key_file) = open_keys_directory(&options, &environment)?;
     if options.signer.is_some() && !keys.validators.is_empty() {
         return Err(NodeError::KeysBesideSigner(options.keys_directory));
     }
+    let signer_tasks = start_keymanager(options.keymanager.as_ref(), &config, key_file)?;
     adopt_schedule(&options, &stores.chain, keys.get_finality_floor())?;
     let history_reader = stores.history.get_reader();
     stores.chain =
@@ -280,7 +268,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     if let Some(archive) = &state_archive {
         start_extending_archive(archive.clone(), &options, api.chain_status.clone())?;
     }
-    start_api(listener, ApiContext { state_archive, ..context }, &keys)?;
+    start_api(listener, ApiContext { state_archive, ..context })?;
     let ApiChannels { chain_status, event_sender, query_receiver } = api;
 
     let read_epoch = || get_epoch(config.get_slot_at((environment.clock)()));
@@ -322,7 +310,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         let mut channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender);
         let signer = options.signer.clone().map(|signer| SignerLink::start(signer, config.clone()));
         channels.signer = signer.transpose()?;
-        HeadLoop { node, clock, channels, query_receiver }.run().await
+        HeadLoop { node, clock, channels, query_receiver, signer_tasks }.run().await
     };
     tokio::select! {
         result = follow_chain => result,

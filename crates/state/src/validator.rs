@@ -130,6 +130,11 @@ impl BeaconState {
         }
     }
 
+    pub fn get_balance(&self, index: u64) -> Option<Gwei> {
+        (index < self.get_validator_count() as u64)
+            .then(|| self.columns.balances.get(index as usize))
+    }
+
     /// Reads the whole exit queue if the validator is in it. Use `iter_validators_at` for many.
     pub fn get_validator(&self, index: u64) -> Option<Validator> {
         self.iter_validators_at([index]).next().map(|(_, validator)| validator)

@@ -105,7 +105,7 @@ ssz_container! {
     /// The Beacon API's form of an exit that one validator signs. The exit never expires.
     #[derive(Copy)]
     pub struct VoluntaryExit {
-        /// Selects the upgrade under which the signature is valid. The chain does not wait for it.
+        /// The earliest epoch of the exit. It is not signed, so only an API enforces it.
         #[serde(with = "serde_utils::quoted_u64")]
         pub epoch: Epoch,
         #[serde(with = "serde_utils::quoted_u64")]

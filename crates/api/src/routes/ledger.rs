@@ -12,7 +12,10 @@ use cassowary_state::{
     check_proposer_slashing,
 };
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Decode, Encode, Gwei, NetworkConfig, PublicKey, SignedOperation, Slot};
+use cassowary_types::{
+    Decode, Encode, Gwei, NetworkConfig, PublicKey, SignedOperation, SignedVoluntaryExit, Slot,
+    get_epoch, read_system_time,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_utils::quoted_u64;
@@ -130,13 +133,42 @@ pub async fn submit_operation(
     Extension(account): RequestAccount,
     request: Request,
 ) -> ApiResult<()> {
-    let verify = |operation: SignedOperation, _, state: &BeaconState, config: &NetworkConfig| {
+    submit_as_operation(server, &account, request, |operation: SignedOperation, _| Ok(operation))
+        .await
+}
+
+pub async fn submit_voluntary_exit(
+    State(server): SharedServer,
+    Extension(account): RequestAccount,
+    request: Request,
+) -> ApiResult<()> {
+    let convert = |SignedVoluntaryExit { message, signature }, config: &NetworkConfig| {
+        let (epoch, clock_epoch) =
+            (message.epoch, get_epoch(config.get_slot_at(read_system_time())));
+        match epoch <= clock_epoch {
+            true => Ok(SignedOperation { message: message.into(), signature }),
+            false => Err(ApiError::BadRequest(format!(
+                "epoch is {epoch}, expected at most {clock_epoch}"
+            ))),
+        }
+    };
+    submit_as_operation(server, &account, request, convert).await
+}
+
+async fn submit_as_operation<Message: Decode + Encode + DeserializeOwned + 'static>(
+    server: Arc<Server>,
+    account: &Arc<Account>,
+    request: Request,
+    convert: fn(Message, &NetworkConfig) -> ApiResult<SignedOperation>,
+) -> ApiResult<()> {
+    let verify = move |message, _, state: &BeaconState, config: &NetworkConfig| {
+        let operation = convert(message, config)?;
         admit_operation(state, &operation, config)
             .map_err(|error: LedgerError| ApiError::BadRequest(error.to_string()))?;
         Ok((Arc::new(operation), config.schedule.get_digest(state.get_epoch())))
     };
     let ((operation, schedule_digest), _guards) =
-        verify_submission(&server, &account, (Topic::Operation, request), verify).await?;
+        verify_submission(&server, account, (Topic::Operation, request), verify).await?;
     let build_query = |reply| Query::SubmitOperation { operation, schedule_digest, reply };
     send_query(&server.queries, build_query).await?.map_err(|refusal| match refusal {
         OperationRefusal::AccountLimit => ApiError::Busy("pooled operations of one account"),

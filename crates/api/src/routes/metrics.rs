@@ -9,6 +9,7 @@ use axum::response::IntoResponse;
 use cassowary_types::PayloadStatus;
 
 use super::SharedServer;
+use crate::monitor::render_duplicate_metrics;
 use crate::schema::{NodeState, Status};
 
 /// Renders the gauges of `status`. The recorder cannot: it keeps a series that has lost its value.
@@ -58,6 +59,9 @@ fn record_process_usage() {
 pub async fn get_metrics(State(server): SharedServer) -> impl IntoResponse {
     record_process_usage();
     metrics::gauge!("cassowary_api_request_bytes").set(server.memory.get_used_bytes() as f64);
-    let text = render_status(&server.status.read_status()) + &server.metrics.render();
+    let text = render_status(&server.status.read_status())
+        + &server.monitor.validators.load().render_metrics()
+        + &render_duplicate_metrics(&server.chain_status.load().key_list)
+        + &server.metrics.render();
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], text)
 }

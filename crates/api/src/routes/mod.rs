@@ -11,6 +11,7 @@ mod light_client;
 mod metrics;
 mod network;
 mod node;
+mod rewards;
 mod rules;
 mod seals;
 mod states;
@@ -76,6 +77,9 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/eth/v1/validator/duties/sync/{epoch}", post(duties::get_sync_members))
         .route("/eth/v1/validator/duties/ptc/{epoch}", post(duties::get_ptc_members))
         .route("/eth/v1/validator/liveness/{epoch}", post(duties::get_liveness))
+        .route("/eth/v1/beacon/rewards/blocks/{block_id}", get(rewards::get_block_rewards))
+        .route("/eth/v1/beacon/rewards/attestations/{epoch}", post(rewards::get_vote_rewards))
+        .route("/eth/v1/beacon/rewards/sync_committee/{block_id}", post(rewards::get_sync_rewards))
         .route("/eth/v2/debug/beacon/heads", get(debug::get_heads))
         .route("/eth/v2/debug/fork_choice", get(debug::get_fork_choice))
         .route_layer(from_extractor::<AcceptJson>());
@@ -84,6 +88,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/assets/{name}", get(status_page::get_asset))
         .route("/metrics", get(metrics::get_metrics))
         .route("/cassowary/v1/status", get(node::get_status))
+        .route("/cassowary/v1/local_validators", get(rewards::get_local_validators))
         .route("/cassowary/v1/peers", get(network::get_peer_table))
         .route("/cassowary/v1/history", get(history::get_records))
         .route("/cassowary/v1/history/{slot}", get(history::get_record))
@@ -107,6 +112,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/cassowary/v1/accounts/{public_key}/proof", get(ledger::get_account_proof))
         .route("/cassowary/v1/supply", get(ledger::get_supply))
         .route("/cassowary/v1/operations", post(ledger::submit_operation))
+        .route("/eth/v1/beacon/pool/voluntary_exits", post(ledger::submit_voluntary_exit))
         .route("/eth/v1/beacon/pool/proposer_slashings", post(ledger::submit_proposer_slashing))
         .route("/eth/v2/beacon/pool/attester_slashings", post(ledger::submit_attester_slashing))
         .route("/eth/v1/events", get(subscribe_to_events))

@@ -42,7 +42,7 @@ const STATUS_NAMES: [&str; 13] = [
     "withdrawal_done",
 ];
 
-enum ValidatorId {
+pub enum ValidatorId {
     Index(u64),
     Key(PublicKey),
 }
@@ -59,12 +59,18 @@ impl FromStr for ValidatorId {
     }
 }
 
+impl ValidatorId {
+    /// An index need not be registered.
+    pub fn find_index(self, state: &BeaconState) -> Option<u64> {
+        match self {
+            Self::Index(index) => Some(index),
+            Self::Key(key) => Some(state.get_registry().get_validator_keys().find(&key)? as u64),
+        }
+    }
+}
+
 fn resolve_indices(state: &BeaconState, ids: Vec<ValidatorId>) -> BTreeSet<u64> {
-    let resolve_index = |id| match id {
-        ValidatorId::Index(index) => Some(index),
-        ValidatorId::Key(key) => Some(state.get_registry().get_validator_keys().find(&key)? as u64),
-    };
-    ids.into_iter().filter_map(resolve_index).collect()
+    ids.into_iter().filter_map(|id| id.find_index(state)).collect()
 }
 
 #[derive(Serialize)]

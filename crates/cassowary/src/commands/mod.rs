@@ -5,6 +5,7 @@ mod checkpoint;
 mod fork_choice;
 mod genesis;
 mod history;
+mod keymanager;
 mod keys;
 mod light_client;
 mod node;

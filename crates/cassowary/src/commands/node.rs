@@ -14,6 +14,7 @@ use cassowary_node::{CheckpointSource, Environment, NodeOptions, run_node};
 use cassowary_storage::{Retention, RetentionOptions, ShareOption};
 use cassowary_types::{Checkpoint, GENESIS_FILE, NetworkConfig};
 
+use super::keymanager::KeymanagerArguments;
 use crate::password_file::KeysPassword;
 use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
 use crate::slot_count::SlotCount;
@@ -46,8 +47,10 @@ pub struct Arguments {
     keys_dir: PathBuf,
     #[command(flatten)]
     keys_password: KeysPassword,
+    #[command(flatten)]
+    keymanager: KeymanagerArguments,
     /// The `cassowary signer` that has this node's validator keys. --keys-dir then has none.
-    #[arg(long, value_name = "HOST:PORT", requires = "signer_token_file", value_parser = parse_signer_address)]
+    #[arg(long, value_name = "HOST:PORT", requires = "signer_token_file", conflicts_with = "keymanager_api", value_parser = parse_signer_address)]
     signer: Option<String>,
     /// The secret that this node shares with --signer.
     #[arg(long, value_name = "FILE", requires = "signer")]
@@ -158,6 +161,7 @@ impl Arguments {
             data_directory: self.data_dir,
             keys_directory: self.keys_dir,
             keys_password: self.keys_password.read_password()?,
+            keymanager: self.keymanager.into_options(),
             signer: self
                 .signer
                 .zip(signer_token)

@@ -9,6 +9,7 @@ use cassowary_node::signer::{SignerOptions, SignerToken, run_signer};
 use cassowary_storage::{KeyFile, KeyStore, OsDisk};
 use cassowary_types::NetworkConfig;
 
+use super::keymanager::KeymanagerArguments;
 use crate::password_file::KeysPassword;
 use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
 
@@ -27,6 +28,8 @@ pub struct Arguments {
     keys_dir: PathBuf,
     #[command(flatten)]
     keys_password: KeysPassword,
+    #[command(flatten)]
+    keymanager: KeymanagerArguments,
     /// The TCP address for nodes to connect to.
     #[arg(long, value_name = "ADDRESS")]
     listen: SocketAddr,
@@ -55,17 +58,23 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let key_file =
         KeyFile::open(directory, &config, arguments.keys_password.read_password()?.as_ref())?;
     let keys = KeyStore::open_locked_directory(Arc::new(disk), &key_file, &config)?;
-    ensure!(!keys.validators.is_empty(), "--keys-dir {} has no validator key", directory.display());
+    let keymanager = arguments.keymanager.into_options();
+    ensure!(
+        !keys.validators.is_empty() || keymanager.is_some(),
+        "--keys-dir {} has no validator key",
+        directory.display()
+    );
     let options = SignerOptions {
         config,
         listen_address: arguments.listen,
         tokens,
         api_address: arguments.api,
+        keymanager,
     };
     tokio::select! {
         biased;
         result = wait_for_shutdown_signal() => result.context("cannot wait for signals")?,
-        result = run_signer(options, keys) => result?,
+        result = run_signer(options, keys, key_file) => result?,
     }
     tracing::info!("stopped the signer");
     Ok(())

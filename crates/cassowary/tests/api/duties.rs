@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use crate::fixture::{TestNode, create_chain_builder};
 use crate::routes::{HEAD_SLOT, assert_gone, start_finalized_node};
 
-async fn post_json(node: &TestNode, path: &str, body: &Value) -> (u16, Value) {
+pub async fn post_json(node: &TestNode, path: &str, body: &Value) -> (u16, Value) {
     let request = reqwest::Client::new().post(format!("{}/eth/v1/{path}", node.client.get_url()));
     let response = request.json(body).send().await.unwrap();
     (response.status().as_u16(), response.json().await.unwrap())

@@ -177,6 +177,7 @@ impl TestNode {
             signing_expiry_time: Timestamp::MAX,
             stored_finalized,
             signing: Default::default(),
+            key_list: Default::default(),
             readiness: if self.is_synced {
                 cassowary_protocol::Readiness::Current
             } else {

@@ -17,6 +17,7 @@ mod light_client_faults;
 mod load;
 mod publishing;
 mod reorganization;
+mod rewards;
 mod routes;
 mod specification;
 mod state_archive;

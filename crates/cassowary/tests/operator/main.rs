@@ -5,6 +5,8 @@
 mod checkpoints;
 mod fixture;
 mod history;
+mod keymanager;
 mod keys_directory;
+mod keystores;
 mod options;
 mod upgrades;

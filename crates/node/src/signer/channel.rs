@@ -43,24 +43,29 @@ impl std::fmt::Debug for SignerToken {
     }
 }
 
+/// Returns the secret of a token file. Text loses its byte order mark and its outer white space.
+pub(crate) fn read_token_file(path: &Path) -> Result<Vec<u8>, TokenError> {
+    let read = || -> Result<Vec<u8>, Box<dyn std::error::Error>> {
+        let mut bytes = Vec::new();
+        std::fs::File::open(path)?.take(MAX_TOKEN_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        check_permissions(path)?;
+        let text = str::from_utf8(&bytes).map(|it| it.trim_start_matches('\u{feff}').trim());
+        let token = text.map_or(&bytes[..], str::as_bytes);
+        if token.len() < MIN_TOKEN_BYTES || bytes.len() > MAX_TOKEN_BYTES {
+            Err(format!(
+                "expected a secret of {MIN_TOKEN_BYTES} to {MAX_TOKEN_BYTES} bytes, such as the output of \
+                 `openssl rand -hex 32`"
+            ))?;
+        }
+        Ok(token.into())
+    };
+    read().map_err(|cause| TokenError { path: path.into(), cause: cause.to_string() })
+}
+
 impl SignerToken {
     /// Reads a file that only its owner can access. In text, a BOM and surrounding white space do not count.
     pub fn read_file(path: &Path) -> Result<Self, TokenError> {
-        let read = || -> Result<Self, Box<dyn std::error::Error>> {
-            let mut bytes = Vec::new();
-            std::fs::File::open(path)?.take(MAX_TOKEN_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-            check_permissions(path)?;
-            let text = str::from_utf8(&bytes).map(|it| it.trim_start_matches('\u{feff}').trim());
-            let token = text.map_or(&bytes[..], str::as_bytes);
-            if token.len() < MIN_TOKEN_BYTES || bytes.len() > MAX_TOKEN_BYTES {
-                Err(format!(
-                    "expected a secret of {MIN_TOKEN_BYTES} to {MAX_TOKEN_BYTES} bytes, such as the output of \
-                     `openssl rand -hex 32`"
-                ))?;
-            }
-            Ok(Self(hash_parts(&[PROLOGUE, token]).0))
-        };
-        read().map_err(|cause| TokenError { path: path.into(), cause: cause.to_string() })
+        Ok(Self(hash_parts(&[PROLOGUE, &read_token_file(path)?]).0))
     }
 
     fn begin_handshake(&self, is_initiator: bool) -> io::Result<HandshakeState> {

@@ -15,18 +15,20 @@ use arc_swap::ArcSwap;
 use cassowary_network::DeadlineTimer;
 use cassowary_protocol::readiness::limits::get_max_call_gap;
 use cassowary_protocol::signer::{SessionId, SignerService};
-use cassowary_storage::KeyStore;
+use cassowary_storage::{KeyFile, KeyStore};
 use cassowary_types::{NetworkConfig, Timestamp, read_system_time};
 use metrics_exporter_prometheus::PrometheusBuilder;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc};
 
+pub(crate) use self::channel::read_token_file;
 pub use self::channel::{SignerToken, TokenError};
 pub(crate) use self::link::SignerLink;
 pub use self::link::SignerLinkOptions;
 use self::listener::{SessionEvent, accept_nodes};
 use self::status::SignerSnapshot;
-use crate::NodeError;
+use crate::keymanager::start_keymanager;
+use crate::{KeymanagerOptions, NodeError};
 
 /// The frames that wait for one connection. A signer closes that of a node that reads no more.
 const MAX_QUEUED_FRAME_COUNT: usize = 256;
@@ -48,6 +50,7 @@ pub struct SignerOptions {
     pub tokens: Vec<SignerToken>,
     /// Of the status and the metrics.
     pub api_address: Option<SocketAddr>,
+    pub keymanager: Option<KeymanagerOptions>,
 }
 
 struct Connection {
@@ -70,10 +73,15 @@ async fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
 
 /// Runs a signer for `keys`, one per process, until an error or until the future is dropped. No signature leaves
 /// before its record is durable, so dropping the future is a clean shutdown.
-pub async fn run_signer(options: SignerOptions, keys: KeyStore) -> Result<(), NodeError> {
-    let SignerOptions { config, listen_address, tokens, api_address } = options;
+pub async fn run_signer(
+    options: SignerOptions,
+    keys: KeyStore,
+    key_file: KeyFile,
+) -> Result<(), NodeError> {
+    let SignerOptions { config, listen_address, tokens, api_address, keymanager } = options;
     let metrics = PrometheusBuilder::new().install_recorder()?;
     let socket = bind_listener(listen_address).await?;
+    let mut signer_tasks = start_keymanager(keymanager.as_ref(), &config, key_file)?;
     let snapshot = Arc::<ArcSwap<SignerSnapshot>>::default();
     if let Some(address) = api_address {
         let (socket, router) =
@@ -107,6 +115,7 @@ pub async fn run_signer(options: SignerOptions, keys: KeyStore) -> Result<(), No
         tokio::task::yield_now().await;
         tokio::select! {
             Some((session_id, event)) = events.recv() => signer_loop.handle_event(session_id, event),
+            Some(task) = signer_tasks.recv() => task(signer_loop.service.get_signer_mut(), read_system_time())?,
             () = signer_loop.disk_job_ended.notified() => {}
             result = poll_fn(|context| timer.poll_deadline(context, deadline)) => result?,
         }
@@ -171,6 +180,7 @@ impl SignerLoop {
         let progress_time = self.unsynced_write.map_or(now, |(_, time)| time);
         self.snapshot.store(Arc::new(SignerSnapshot {
             signing: signer.get_status(),
+            key_list: signer.get_key_list().clone(),
             nodes: nodes.collect(),
             expiry_time: progress_time + get_max_call_gap(signer.get_config()),
         }));

@@ -8,8 +8,9 @@ use arc_swap::ArcSwap;
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
+use cassowary_api::render_duplicate_metrics;
 use cassowary_api::schema::ValidatorStatus;
-use cassowary_protocol::signer::{NotSigningReason, SessionStatus, SigningStatus};
+use cassowary_protocol::signer::{KeyList, NotSigningReason, SessionStatus, SigningStatus};
 use cassowary_types::{Timestamp, read_system_time};
 use metrics_exporter_prometheus::PrometheusHandle;
 use serde_json::{Value, json};
@@ -17,6 +18,7 @@ use serde_json::{Value, json};
 #[derive(Debug, Default)]
 pub struct SignerSnapshot {
     pub signing: SigningStatus,
+    pub key_list: Arc<KeyList>,
     pub nodes: Vec<(SocketAddr, SessionStatus)>,
     /// The system time from which the signer counts as stalled.
     pub expiry_time: Timestamp,
@@ -71,5 +73,5 @@ async fn get_metrics(State((snapshot, metrics)): State<Sources>) -> String {
     ] {
         _ = writeln!(text, "# TYPE cassowary_{name} gauge\ncassowary_{name}{labels} {value}\n");
     }
-    text + &metrics.render()
+    text + &render_duplicate_metrics(&snapshot.key_list) + &metrics.render()
 }

@@ -97,11 +97,19 @@ impl Signer {
         Ok((removed_keys, self.keys.export_histories(public_keys, last_lost_slot, is_trusted)))
     }
 
-    /// Returns `None` unless the signer has `public_key` and knows its validator index.
-    pub fn sign_exit(&self, public_key: &PublicKey, epoch: Epoch) -> Option<SignedVoluntaryExit> {
+    /// Returns `None` unless the signer has `public_key` and knows its validator index. The signature is valid from
+    /// `now` until the next upgrade.
+    pub fn sign_exit(
+        &self,
+        public_key: &PublicKey,
+        epoch: Epoch,
+        now: Timestamp,
+    ) -> Option<SignedVoluntaryExit> {
         let (_, index, secret_key) = self.keys.iter_keys().find(|(key, ..)| key == public_key)?;
         let message = VoluntaryExit { epoch, validator_index: index?.into() };
-        let signature = Operation::from(message).sign([secret_key], epoch, &self.config).signature;
+        let clock_epoch = get_epoch(self.config.get_slot_at(now));
+        let signature =
+            Operation::from(message).sign([secret_key], clock_epoch, &self.config).signature;
         Some(SignedVoluntaryExit { message, signature })
     }
 

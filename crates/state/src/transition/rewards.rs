@@ -20,6 +20,34 @@ const INACTIVITY_SCORE_BIAS: u32 = 4;
 const INACTIVITY_SCORE_RECOVERY_RATE: u32 = 16;
 const INACTIVITY_PENALTY_QUOTIENT: u128 = 1 << 24;
 
+fn has_target(mask: u8) -> bool {
+    mask >> TARGET_FLAG & 1 == 1
+}
+
+/// Returns the part of `signer_reward` that the proposer who includes the signature gets in addition.
+pub(super) fn compute_inclusion_reward(signer_reward: Gwei) -> Gwei {
+    signer_reward * PROPOSER_SHARE / (SHARE_DENOMINATOR - PROPOSER_SHARE)
+}
+
+#[inline]
+pub(super) fn compute_next_score(score: u32, mask: u8, weight: u16, is_leaking: bool) -> u32 {
+    let recovery = if is_leaking { 0 } else { INACTIVITY_SCORE_RECOVERY_RATE };
+    let score = match has_target(mask) {
+        true => score.saturating_sub(1),
+        false => score.saturating_add(INACTIVITY_SCORE_BIAS),
+    };
+    if weight == 0 { 0 } else { score.saturating_sub(recovery) }
+}
+
+/// `score` is the result of `compute_next_score`.
+#[inline]
+pub(super) fn compute_inactivity_penalty(score: u32, mask: u8, weight: u16) -> Gwei {
+    let score = if has_target(mask) { 0 } else { score };
+    let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
+    let quotient = u128::from(INACTIVITY_SCORE_BIAS) * INACTIVITY_PENALTY_QUOTIENT;
+    (u128::from(effective_balance) * u128::from(score) / quotient) as Gwei
+}
+
 impl BeaconState {
     fn get_base_reward_per_increment(&self) -> Gwei {
         let total_balance = self.get_total_weight() * GWEI_PER_INCREMENT;
@@ -27,7 +55,7 @@ impl BeaconState {
     }
 
     /// Returns the reward of one sync committee seat for one block.
-    fn get_sync_seat_reward(&self) -> Gwei {
+    pub(super) fn get_sync_seat_reward(&self) -> Gwei {
         let epoch_reward = self.get_base_reward_per_increment() * self.get_total_weight();
         epoch_reward * SYNC_SHARE / SHARE_DENOMINATOR / SLOTS_PER_EPOCH / SYNC_COMMITTEE_SIZE as u64
     }
@@ -48,8 +76,7 @@ impl BeaconState {
     }
 
     fn reward_inclusion(&mut self, signer_reward: Gwei) {
-        let reward = signer_reward * PROPOSER_SHARE / (SHARE_DENOMINATOR - PROPOSER_SHARE);
-        self.add_proposer_reward(reward);
+        self.add_proposer_reward(compute_inclusion_reward(signer_reward));
     }
 
     /// Applies a reward or a penalty.
@@ -73,9 +100,9 @@ impl BeaconState {
         Ok(masks)
     }
 
-    /// Pays for the votes of the previous epoch.
-    pub(super) fn process_vote_rewards(&mut self) -> Result<(), StateError> {
-        let Some(previous_epoch) = self.get_epoch().checked_sub(1) else { return Ok(()) };
+    /// Returns whether the votes of `previous_epoch` are in a leak, and whether their rewards and penalties are
+    /// suspended. Call it after `process_finality`.
+    pub(super) fn classify_epoch(&self, previous_epoch: u64) -> (bool, bool) {
         let finality_delay = previous_epoch.saturating_sub(self.fields.finalized_checkpoint.epoch);
         let is_leaking = finality_delay > MIN_EPOCHS_TO_INACTIVITY_PENALTY;
         let target_weight = self.fields.flag_weights.previous_epoch[TARGET_FLAG];
@@ -85,6 +112,13 @@ impl BeaconState {
             // A halted network loses no more than it takes to deplete its stake.
             None => target_weight == 0 && self.is_stake_depleted(),
         };
+        (is_leaking, is_suspended)
+    }
+
+    /// Pays for the votes of the previous epoch.
+    pub(super) fn process_vote_rewards(&mut self) -> Result<(), StateError> {
+        let Some(previous_epoch) = self.get_epoch().checked_sub(1) else { return Ok(()) };
+        let (is_leaking, is_suspended) = self.classify_epoch(previous_epoch);
         if is_suspended {
             return Ok(());
         }
@@ -129,8 +163,8 @@ impl BeaconState {
         self.record_issuance(rewards, penalties);
     }
 
-    /// Returns the balance change per effective increment for each flag mask.
-    fn compute_deltas_per_increment(&self, is_leaking: bool) -> [i64; 1 << FLAG_COUNT] {
+    /// Returns the balance change per effective increment for each flag, first without it and then with it.
+    pub(super) fn compute_flag_deltas(&self, is_leaking: bool) -> [[i64; 2]; FLAG_COUNT] {
         let base_reward = self.get_base_reward_per_increment();
         let get_flag_delta = |flag: usize, has_flag: bool| {
             let share = base_reward * FLAG_SHARES[flag];
@@ -144,16 +178,18 @@ impl BeaconState {
                 false => -((share / SHARE_DENOMINATOR) as i64),
             }
         };
-        std::array::from_fn(|mask| {
-            (0..FLAG_COUNT).map(|flag| get_flag_delta(flag, mask >> flag & 1 == 1)).sum()
-        })
+        std::array::from_fn(|flag| [false, true].map(|has_flag| get_flag_delta(flag, has_flag)))
+    }
+
+    /// Returns the balance change per effective increment for each flag mask.
+    fn compute_deltas_per_increment(&self, is_leaking: bool) -> [i64; 1 << FLAG_COUNT] {
+        let deltas = self.compute_flag_deltas(is_leaking);
+        std::array::from_fn(|mask| (0..FLAG_COUNT).map(|flag| deltas[flag][mask >> flag & 1]).sum())
     }
 
     fn process_inactivity(&mut self, masks: &[u8], is_leaking: bool) {
         const BALANCE_ITEMS: usize = Column::<Gwei>::CHUNK_ITEMS;
         const SCORE_ITEMS: usize = Column::<u32>::CHUNK_ITEMS;
-        let recovery = if is_leaking { 0 } else { INACTIVITY_SCORE_RECOVERY_RATE };
-        let has_target = |mask: u8| mask >> TARGET_FLAG & 1 == 1;
         let columns = &mut self.columns;
 
         let mut new_scores = Vec::with_capacity(SCORE_ITEMS);
@@ -163,13 +199,7 @@ impl BeaconState {
             let weights = columns.effective_balances.get_run(start, masks.len());
             new_scores.clear();
             new_scores.extend(scores.iter().zip(masks).zip(weights).map(
-                |((score, mask), weight)| {
-                    let score = match has_target(*mask) {
-                        true => score.saturating_sub(1),
-                        false => score.saturating_add(INACTIVITY_SCORE_BIAS),
-                    };
-                    if *weight == 0 { 0 } else { score.saturating_sub(recovery) }
-                },
+                |((score, mask), weight)| compute_next_score(*score, *mask, *weight, is_leaking),
             ));
             columns.inactivity_scores.set_chunk(chunk_index, &new_scores);
         }
@@ -186,11 +216,7 @@ impl BeaconState {
             for (((balance, score), weight), mask) in
                 balances.iter_mut().zip(scores).zip(weights).zip(masks)
             {
-                let score = if has_target(*mask) { 0 } else { *score };
-                let effective_balance = u64::from(*weight) * GWEI_PER_INCREMENT;
-                let penalty = u128::from(effective_balance) * u128::from(score)
-                    / (u128::from(INACTIVITY_SCORE_BIAS) * INACTIVITY_PENALTY_QUOTIENT);
-                let penalty = (*balance).min(penalty as u64);
+                let penalty = (*balance).min(compute_inactivity_penalty(*score, *mask, *weight));
                 *balance -= penalty;
                 penalties += penalty;
             }

@@ -53,20 +53,40 @@ pub fn read_key_file<T: DeserializeOwned>(path: &Path) -> Result<T, KeysError> {
     read().map_err(|cause| KeysError::InvalidFile { path: path.into(), cause: cause.to_string() })
 }
 
-fn fill_file(file: &mut File, path: &Path, contents: &impl Serialize) -> io::Result<()> {
-    file.write_all(&serde_json::to_vec_pretty(contents)?)?;
-    file.sync_all()?;
-    sync_parent_directory(path)
+/// Creates the file `path` with the permissions `mode`, durably. An existing file is an error.
+fn create_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
+    let result = file.write_all(bytes).and_then(|()| file.sync_all());
+    // A partial file, as on a full disk, would make every retry fail.
+    result.and_then(|()| sync_parent_directory(path)).inspect_err(|_| _ = fs::remove_file(path))
 }
 
-/// Creates the file `path` with the permissions `mode`, durably. An existing file is an error.
+fn encode_json(path: &Path, contents: &impl Serialize) -> Result<Vec<u8>, KeysError> {
+    serde_json::to_vec_pretty(contents)
+        .map_err(|cause| KeysError::Write { path: path.into(), cause: cause.into() })
+}
+
+/// Like `create_file`, for the JSON of `contents`.
 pub fn write_key_file(path: &Path, contents: &impl Serialize, mode: u32) -> Result<(), KeysError> {
-    let write = || -> io::Result<()> {
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-        // A partial file, as on a full disk, would make every retry fail.
-        fill_file(&mut file, path, contents).inspect_err(|_| _ = fs::remove_file(path))
-    };
-    write().map_err(|cause| KeysError::Write { path: path.into(), cause })
+    create_file(path, &encode_json(path, contents)?, mode)
+        .map_err(|cause| KeysError::Write { path: path.into(), cause })
+}
+
+/// Creates or replaces the file `path`, or the one that it links to, atomically and durably. Only its owner can read it.
+pub fn replace_secret_bytes(path: &Path, bytes: &[u8]) -> Result<(), KeysError> {
+    let path = path.canonicalize().unwrap_or_else(|_| path.into());
+    // The name is fixed, so that the next write removes the secrets that a kill has left.
+    let staging_path = path.with_added_extension("new");
+    _ = fs::remove_file(&staging_path);
+    create_file(&staging_path, bytes, SECRET_FILE_MODE)
+        .and_then(|()| fs::rename(&staging_path, &path))
+        .and_then(|()| sync_parent_directory(&path))
+        .map_err(|cause| KeysError::Write { path, cause })
+}
+
+/// Like `replace_secret_bytes`, for the JSON of `contents`.
+pub fn replace_secret_file(path: &Path, contents: &impl Serialize) -> Result<(), KeysError> {
+    replace_secret_bytes(path, &encode_json(path, contents)?)
 }
 
 #[cfg(test)]
@@ -85,7 +105,7 @@ mod tests {
     fn a_failed_write_leaves_no_file_that_blocks_a_retry() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("key.json");
-        // JSON has no tuple keys, so this write fails after the file is created.
+        // JSON has no tuple keys, so this write fails.
         let invalid_contents = std::collections::BTreeMap::from([((0, 0), 0)]);
         write_key_file(&path, &invalid_contents, SECRET_FILE_MODE).unwrap_err();
         write_key_file(&path, &json!({}), SECRET_FILE_MODE).unwrap();

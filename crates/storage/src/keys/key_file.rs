@@ -1,7 +1,6 @@
 //! `validator_keys.json`, with its secret keys in the clear or encrypted. All keys are one message under one
 //! derived key, so a start runs one key derivation, and a change runs none.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use cassowary_keystore::{Ciphertext, EncryptionKey, Kdf, Password};
@@ -9,11 +8,10 @@ use cassowary_types::{NetworkConfig, Root, SecretKey, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
 use super::json_file::{
-    KEY_FILE_FORMAT_VERSION, SECRET_FILE_MODE, check_permissions, parse_json, read_key_file,
-    write_key_file,
+    KEY_FILE_FORMAT_VERSION, check_permissions, parse_json, read_key_file, replace_secret_file,
 };
 use super::{KeyEntry, KeysError};
-use crate::{StorageError, sync_parent_directory};
+use crate::StorageError;
 
 pub const VALIDATOR_KEYS_FILE: &str = "validator_keys.json";
 
@@ -158,12 +156,6 @@ impl KeyFile {
             validators: crypto.is_none().then_some(entries),
             crypto,
         };
-        // A link stays one. The staging file has a fixed name, so that the next write removes what a kill has left.
-        let path = self.path.canonicalize().unwrap_or_else(|_| self.path.clone());
-        let staging_path = path.with_added_extension("new");
-        _ = fs::remove_file(&staging_path);
-        write_key_file(&staging_path, &contents, SECRET_FILE_MODE)?;
-        (fs::rename(&staging_path, &path).and_then(|()| sync_parent_directory(&path)))
-            .map_err(|cause| KeysError::Write { path, cause })
+        replace_secret_file(&self.path, &contents)
     }
 }

@@ -3,6 +3,8 @@
 
 mod directory;
 mod encryption;
+mod export;
+mod import;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -37,6 +39,11 @@ pub enum Command {
     /// otherwise at its next start in this boot. If its chain lacks anything that its keys have signed or that it
     /// has reported, finality can revert and its validators can be slashed.
     AcceptCopy(DirectoryArguments),
+    /// Adds EIP-2335 keystores, and signing histories from an EIP-3076 interchange file, to a keys directory that is not
+    /// in use. A key with a history votes from the next epoch, and any other after two whole epochs.
+    Import(import::Arguments),
+    /// Writes keys as EIP-2335 keystores, and their signing histories as an EIP-3076 interchange file.
+    Export(export::Arguments),
     /// Encrypts the keys of a keys directory that is not in use, or changes their password.
     Encrypt(EncryptArguments),
     /// Stores the keys of a keys directory that is not in use without a password.
@@ -84,6 +91,8 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Generate(arguments) => generate_keys(arguments),
         Command::Install(arguments) => install_keys(arguments),
         Command::AcceptCopy(arguments) => accept_copy(arguments),
+        Command::Import(arguments) => import::import_keys(arguments),
+        Command::Export(arguments) => export::export_keys(arguments),
         Command::Encrypt(arguments) => encryption::encrypt_keys(arguments),
         Command::Decrypt(arguments) => encryption::decrypt_keys(arguments),
     }

@@ -150,7 +150,7 @@ pub enum OperationCommand {
     },
 }
 
-fn parse_public_key(text: &str) -> Result<PublicKey, &'static str> {
+pub fn parse_public_key(text: &str) -> Result<PublicKey, &'static str> {
     text.trim().parse().map(PublicKey).or(Err("expected 48 bytes in hexadecimal"))
 }
 

@@ -82,7 +82,7 @@ impl SignerService {
         &self.signer
     }
 
-    /// For `Signer::change_keys`. The next `poll` tells the nodes.
+    /// For changes of the keys. The next `poll` tells the nodes.
     pub fn get_signer_mut(&mut self) -> &mut Signer {
         &mut self.signer
     }
