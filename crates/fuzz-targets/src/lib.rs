@@ -15,6 +15,7 @@ mod light_client;
 mod node;
 mod operations;
 mod peers;
+mod period_files;
 mod relay;
 mod shards;
 mod state_pieces;
@@ -25,7 +26,7 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 24] = [
+pub const TARGETS: [(&str, Target); 25] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("blocks", history_items::check_blocks),
@@ -42,6 +43,7 @@ pub const TARGETS: [(&str, Target); 24] = [
     ("payloads", history_items::check_payloads),
     ("peers", peers::check_exchange),
     ("period", history_items::check_period),
+    ("period-file", period_files::check_import),
     ("records", history_items::check_records),
     ("relay", relay::check_frames),
     ("shards", shards::check_shards),

@@ -51,6 +51,7 @@ fn light_client_accepts_only_the_real_chain() {
 fn damaged_files_never_yield_other_data() {
     check_target("stored-chain", 50, 128);
     check_target("stored-history", 50, 128);
+    check_target("period-file", 100, 64);
     check_target("stored-keys", 500, 64);
 }
 

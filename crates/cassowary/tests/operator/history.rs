@@ -42,3 +42,37 @@ async fn state_archive_needs_the_genesis_file_and_serves_old_slots() {
     let url = format!("{}/eth/v1/beacon/states/40/committees?slot=40", node.client.get_url());
     assert_eq!(reqwest::get(url).await.unwrap().status(), 200);
 }
+
+/// Returns the line of `history verify` that counts the items of `data_directory`.
+async fn count_items(workspace: &Workspace, data_directory: &str) -> String {
+    let output =
+        workspace.run_to_success(&format!("history verify --data-dir {data_directory}")).await;
+    output.lines().find(|line| line.starts_with("verified: ")).unwrap().into()
+}
+
+#[tokio::test]
+async fn import_of_an_export_restores_lost_history() {
+    let workspace = Workspace::create().await;
+    let options = "--cache-dir cache --validators 64 --history-slots 8500 --history-gap-slots 7680";
+    let output = workspace.run_to_success(&format!("generate {options}")).await;
+    let generated = output.lines().find_map(|line| line.strip_prefix("directory: ")).unwrap();
+    let source = format!("{generated}/data");
+    let export = format!("history export --data-dir {source} --output-dir files");
+    assert!(workspace.run_to_success(&export).await.contains("blocks of 32 of 32 chunks"));
+    assert!(workspace.run_to_success(&export).await.starts_with("period 0: kept"));
+    let log = workspace.run_to_failure(&format!("{export} --first-period 1")).await;
+    assert!(log.contains("period 1 has not ended"), "{log}");
+
+    let copy = workspace.get_path("copy/history");
+    std::fs::create_dir_all(&copy).unwrap();
+    for name in ["anchor-0", "anchor-1", "keys"] {
+        std::fs::copy(workspace.get_path(&source).join("history").join(name), copy.join(name))
+            .unwrap();
+    }
+    std::fs::write(workspace.get_path("files/notes.history"), "not a period file").unwrap();
+    let log = workspace.run_to_failure("history import --data-dir copy files").await;
+    assert!(log.contains("notes.history: it does not start as a file of"), "{log}");
+    assert!(count_items(&workspace, "copy").await.starts_with("verified: 32 chunks"));
+    let import = "history import --data-dir copy files/period-00000.history";
+    assert!(workspace.run_to_success(import).await.contains("added 0 chunks with blocks"));
+}

@@ -32,8 +32,10 @@ pub struct AuditReport {
     pub unchecked_count: u64,
 }
 
-/// Passes every stored item through its verifier, and withdraws those that fail.
-pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
+/// Opens the history of a stopped node with its stored anchor, and with options that delete nothing.
+pub(super) fn open_offline(
+    disk: Arc<dyn Disk>,
+) -> Result<(HistoryStore, HistoryAnchor), StorageError> {
     let is_setting = |name: &str| name == RETENTION_FILE || SHARE_FILES.contains(&name);
     let mut byte_count = 0;
     for name in disk.list_files()?.into_iter().filter(|name| !is_setting(name)) {
@@ -46,13 +48,18 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     let create_error =
         || StorageError::Damaged("the directory has no intact history anchor and keys".into());
     let metadata = Metadata::detect(&*disk, KEYS_FILE)?.ok_or_else(create_error)?;
-    let mut store =
+    let store =
         HistoryStore::open(disk.clone(), metadata.genesis_block_root, HistoryOptions::default())?;
+    let data = store.get_reader().get_coverage().anchor.clone().ok_or_else(create_error)?;
+    Ok((store, restore_anchor(&*disk, metadata, data)?))
+}
+
+/// Passes every stored item through its verifier, and withdraws those that fail.
+pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
+    let (mut store, anchor) = open_offline(disk)?;
     let reader = store.get_reader();
     let snapshot = reader.0.get_snapshot();
     let coverage = &snapshot.coverage;
-    let anchor =
-        restore_anchor(&*disk, metadata, coverage.anchor.clone().ok_or_else(create_error)?)?;
     let auditor = Auditor { anchor, snapshot: &snapshot };
     let periods = (0..).zip(&coverage.manifests).filter_map(|(period, manifest)| {
         Some((

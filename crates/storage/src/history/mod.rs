@@ -14,6 +14,7 @@ mod manifest;
 mod manifest_log;
 mod metadata;
 mod open_chunk;
+mod period_file;
 mod policy;
 mod proof;
 mod reader;
@@ -27,16 +28,19 @@ mod snapshot;
 mod store;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 pub use audit::{AuditReport, audit_history};
 pub use coverage::HistoryCoverage;
 pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;
+pub use period_file::{PERIOD_FILE_VERSION, PeriodFileError, PeriodFileHeader};
 pub use reader::HistoryReader;
 pub use retention::{PayloadRetention, Retention, RetentionOptions, ShareOption};
 pub use segments::ShareReport;
 pub use share_policy::ShareUpdate;
 pub use store::{BlockSource, HistoryStore};
+pub use transfer::{ImportReport, ItemCounts, OfflineHistory};
 
 use crate::StorageError;
 

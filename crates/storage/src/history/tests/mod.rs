@@ -10,6 +10,7 @@ mod rejoin;
 mod retention;
 mod serving;
 mod shares;
+mod transfer;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, LazyLock};
