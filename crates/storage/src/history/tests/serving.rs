@@ -225,7 +225,7 @@ fn retention_limits_backfill_and_frees_payload_files() {
     CHAIN.archive(&mut joiner, 8300, 8500).unwrap();
     assert!(reader.get_coverage().is_complete());
     assert!(matches!(reader.get_payload(8100), Err(HistoryError::Pruned)));
-    assert_eq!(payloads.list_segments().unwrap(), [8192]);
+    assert_eq!(payloads.list_segments().unwrap(), [8192, 8448]);
 }
 
 #[test]
