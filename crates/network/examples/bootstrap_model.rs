@@ -1,17 +1,13 @@
 //! Starts peer managers from two boot nodes on virtual time, and measures the graph that they form.
 #![allow(clippy::unwrap_used)]
 
-#[path = "../tests/models/peers.rs"]
-mod model;
-
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use cassowary_network::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR};
+use cassowary_testnet::simulator::peer_model::Simulation;
 use clap::Parser;
-
-use self::model::Simulation;
 
 /// The time that a node takes to validate and forward a block.
 const HOP_COST: Duration = Duration::from_millis(3);

@@ -18,6 +18,7 @@ mod old_reads;
 mod pauses;
 mod peer_graph;
 pub mod proof;
+mod read_back;
 pub mod record;
 pub mod record_file;
 mod relays;
@@ -172,6 +173,7 @@ pub fn check_run(run: &Run) -> Report {
         restarts::check_restarts,
         signatures::check_signatures,
         old_reads::check_old_reads,
+        read_back::check_read_back,
         usage::check_usage,
         duties::check_vote_times,
         joins::check_joins,

@@ -99,6 +99,7 @@ pub enum Observation {
     Peers(Vec<usize>),
     LightClients(Box<ClientSample>),
     OldRead(Box<OldRead>),
+    ReadBack(Box<ReadBackSample>),
     /// The node has taken the operation with this tag into its pool.
     OperationSubmitted(Tag),
     Ledger(Box<super::ledger::LedgerSample>),
@@ -241,6 +242,19 @@ pub struct OldRead {
     pub is_not_found: bool,
     /// Whether the answer differs from the slot's record.
     pub is_wrong: bool,
+}
+
+/// The answers for every block and payload of one segment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReadBackSample {
+    pub first_slot: Slot,
+    /// The blocks and payloads that equal their records.
+    pub item_count: u64,
+    pub wrong_slots: Vec<Slot>,
+    /// The last payload that got 410.
+    pub last_gone_slot: Option<Slot>,
+    /// With the repetitions of the request.
+    pub max_latency_ms: f64,
 }
 
 /// One slot of light-client traffic.

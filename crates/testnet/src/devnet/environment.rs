@@ -104,6 +104,7 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
     environment.allows_duplicate_keys = process.is_byzantine;
     let faults = Arc::new(SyncFaults {
         delays: member.list_windows(FaultKind::SlowDisk),
+        shortages: member.list_windows(FaultKind::LowDisk),
         failures: member.list_windows(FaultKind::FailingDisk),
     });
     environment.wrap_disk =

@@ -1,10 +1,10 @@
-//! A directory whose fsyncs are slow or fail, as the schedule says.
+//! A directory whose fsyncs are slow or fail, or whose volume is nearly full, as the schedule says.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_storage::{Disk, DiskFile};
+use cassowary_storage::{Disk, DiskFile, DiskSpace};
 use cassowary_types::read_system_time;
 
 use super::environment::FaultWindow;
@@ -12,6 +12,7 @@ use super::environment::FaultWindow;
 pub(super) struct SyncFaults {
     pub delays: Vec<FaultWindow>,
     pub failures: Vec<FaultWindow>,
+    pub shortages: Vec<FaultWindow>,
 }
 
 impl SyncFaults {
@@ -66,8 +67,13 @@ impl Disk for Faulty<dyn Disk> {
         self.inner.list_files()
     }
 
-    fn measure_space(&self) -> io::Result<Option<cassowary_storage::DiskSpace>> {
-        self.inner.measure_space()
+    fn measure_space(&self) -> io::Result<Option<DiskSpace>> {
+        let is_low = self.faults.shortages.iter().any(|window| window.apply(read_system_time()));
+        let lower_space = |space: DiskSpace| DiskSpace {
+            available_bytes: space.get_reserve_bytes() / 2,
+            ..space
+        };
+        Ok(self.inner.measure_space()?.map(|space| if is_low { lower_space(space) } else { space }))
     }
 }
 

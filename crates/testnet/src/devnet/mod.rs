@@ -18,6 +18,7 @@ mod old_reads;
 pub mod plan;
 pub mod process;
 mod progress;
+mod read_back;
 mod recorder;
 pub mod scenario;
 pub mod schedule;

@@ -27,14 +27,18 @@ const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// The API's `Retry-After`.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-enum Answer {
+pub(super) enum Answer {
     Block(Box<SignedBeaconBlock>),
     Payload(Box<SignedExecutionPayloadEnvelope>),
     NotFound,
 }
 
 impl Answer {
-    fn matches_record(&self, kind: OldReadKind, record: &HistoryRecord) -> bool {
+    pub fn is_found(&self) -> bool {
+        !matches!(self, Self::NotFound)
+    }
+
+    pub fn matches_record(&self, kind: OldReadKind, record: &HistoryRecord) -> bool {
         let root = record.header.tree_hash_root();
         match (self, kind) {
             (Self::Block(block), _) => {
@@ -48,6 +52,19 @@ impl Answer {
             (Self::NotFound, OldReadKind::Payload) => record.payload_included != Some(true),
         }
     }
+}
+
+pub(super) async fn request_answer(
+    client: &ApiClient,
+    kind: OldReadKind,
+    slot: Slot,
+) -> Result<Answer, ClientError> {
+    let id = BlockId::Slot(slot);
+    let result = match kind {
+        OldReadKind::Block => client.get_block(id).await.map(|it| Answer::Block(it.into())),
+        OldReadKind::Payload => client.get_envelope(id).await.map(|it| Answer::Payload(it.into())),
+    };
+    result.or_else(|error| if error.is_not_found() { Ok(Answer::NotFound) } else { Err(error) })
 }
 
 pub struct OldReader {
@@ -96,20 +113,9 @@ impl OldReader {
         tasks.join_all().await;
     }
 
-    async fn request_answer(&self, slot: Slot) -> Result<Answer, ClientError> {
-        let (client, id) = (&self.client, BlockId::Slot(slot));
-        let result = match self.load.kind {
-            OldReadKind::Block => client.get_block(id).await.map(|it| Answer::Block(it.into())),
-            OldReadKind::Payload => {
-                client.get_envelope(id).await.map(|it| Answer::Payload(it.into()))
-            }
-        };
-        result.or_else(|error| if error.is_not_found() { Ok(Answer::NotFound) } else { Err(error) })
-    }
-
     async fn read_slot(self: Arc<Self>, slot: Slot) {
         let start_time = Instant::now();
-        let answer = retry_request(|| self.request_answer(slot)).await;
+        let answer = retry_request(|| request_answer(&self.client, self.load.kind, slot)).await;
         let latency_ms = start_time.elapsed().as_secs_f64() * 1000.0;
         let record = match answer {
             Some(_) => retry_request(|| self.client.get_history_record(slot, None)).await,
@@ -120,7 +126,7 @@ impl OldReader {
         if let Some((answer, record)) = answer.zip(record) {
             read.latency_ms = Some(latency_ms);
             read.is_wrong = !answer.matches_record(kind, &record);
-            read.is_not_found = matches!(answer, Answer::NotFound);
+            read.is_not_found = !answer.is_found();
             if let Answer::Payload(envelope) = answer {
                 read.payload_bytes = envelope.message.payload.transactions.len();
             }

@@ -422,6 +422,7 @@ impl Plan {
                 FaultKind::Clock,
                 FaultKind::FullDisk,
                 FaultKind::SlowDisk,
+                FaultKind::LowDisk,
                 FaultKind::FailingDisk,
                 FaultKind::PauseProposals,
             ]

@@ -68,11 +68,26 @@ pub(super) fn build_schedule(plan: &Plan) -> anyhow::Result<Vec<ScheduledFault>>
     let mut schedule = Vec::new();
     for (index, fault) in plan.scenario.faults.iter().enumerate() {
         let sides = resolve_sides(plan, fault).with_context(|| format!("fault {index}"))?;
+        let groups = match fault.stagger_slots > 0.0 {
+            true => sides.into_iter().map(|entry| BTreeMap::from([entry])).collect(),
+            false => vec![sides],
+        };
+        let last_slot = fault.slot
+            + fault.period_slots * fault.repeat_count as f64
+            + fault.stagger_slots * (groups.len() - 1) as f64;
+        ensure!(
+            last_slot < plan.scenario.slots as f64,
+            "fault {index} reaches its last target at slot {last_slot}, after the run"
+        );
         for occurrence in 0..=fault.repeat_count {
-            let start_slot = fault.slot + fault.period_slots * occurrence as f64;
-            let slots = start_slot..start_slot + fault.slots;
-            let (index, settings, sides) = (schedule.len(), fault.clone(), sides.clone());
-            schedule.push(ScheduledFault { index, settings, slots, sides });
+            for (rank, sides) in groups.iter().enumerate() {
+                let start_slot = fault.slot
+                    + fault.period_slots * occurrence as f64
+                    + fault.stagger_slots * rank as f64;
+                let slots = start_slot..start_slot + fault.slots;
+                let (index, settings, sides) = (schedule.len(), fault.clone(), sides.clone());
+                schedule.push(ScheduledFault { index, settings, slots, sides });
+            }
         }
     }
     let iter_kind = |kind| schedule.iter().filter(move |fault| fault.settings.kind == kind);
@@ -114,12 +129,23 @@ mod tests {
     }
 
     #[test]
+    fn staggered_fault_hits_one_target_after_the_other() {
+        let faults =
+            build_plan("kind = 'kill'\ntargets = ['node-1..2']\nstagger_slots = 5").unwrap().faults;
+        let faults = Vec::from_iter(
+            faults.into_iter().map(|it| (it.slots, Vec::from_iter(it.sides.into_keys()))),
+        );
+        assert_eq!(faults, [(8.0..12.0, vec![1]), (13.0..17.0, vec![2])]);
+    }
+
+    #[test]
     fn invalid_faults_are_refused_with_their_cause() {
         for (fault, expected) in [
             ("kind = 'kill'\ntargets = ['node-9']", "selects no process"),
             ("kind = 'partition'\nsides = [['all']]", "one side"),
             ("kind = 'partition'\nsides = [['node'], ['node-1']]", "two sides"),
             ("kind = 'pause'\ntargets = ['node']\ndisk = 'empty'", "need the kind kill"),
+            ("kind = 'kill'\ntargets = ['node']\nstagger_slots = 60", "after the run"),
             ("kind = 'clock'\ntargets = ['node']", "offset_ms"),
             ("kind = 'pause-proposals'\ntargets = ['node']", "has no targets"),
             ("kind = 'pause-proposals'\nrepeat_count = 1\nperiod_slots = 5.5", "whole slots"),

@@ -26,6 +26,7 @@ use super::observations::read_new_observations;
 use super::plan::Plan;
 use super::process::{HostMeter, Process, read_usage};
 use super::progress::Progress;
+use super::read_back::BackReader;
 use super::recorder::{HostKnowledge, RecordSink, Recorder};
 use super::scenario::{FaultKind, Role};
 use crate::checker::find_missed_slots;
@@ -231,6 +232,11 @@ impl Supervisor {
                 let load =
                     LightClients::new(plan.clone(), create_client()?, sink.clone(), start_time);
                 clients.tasks.spawn(load.run());
+            }
+            if let Some(start_slot) = plan.get_class(process).read_back_slot {
+                let reader =
+                    BackReader { plan: plan.clone(), client: create_client()?, sink: sink.clone() };
+                clients.tasks.spawn(reader.run(start_slot, start_time));
             }
             if let Some((config, tip)) = self.ledger.clone() {
                 let mut nodes =

@@ -17,11 +17,13 @@ mod join;
 mod ledger;
 mod network;
 mod operator;
+pub mod peer_model;
 mod process;
 mod propagation;
 mod publisher;
 mod report;
 mod scenario;
+pub mod shares;
 mod signer;
 mod simulation;
 #[cfg(test)]

@@ -30,8 +30,13 @@ async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Channel)) {
     })
     .unwrap();
     let peers = network.get_identity().listen_address.clone().into_iter().collect();
-    let options =
-        HostilePeerOptions { listen_address: None, peers, renews_identity: false, log: None };
+    let options = HostilePeerOptions {
+        listen_address: None,
+        peers,
+        renews_identity: false,
+        share: Default::default(),
+        log: None,
+    };
     tokio::select! {
         result = run_hostile_peer(config, forger, &options) => panic!("the peer ended: {result:?}"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the test did not end"),

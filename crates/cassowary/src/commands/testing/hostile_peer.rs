@@ -12,6 +12,7 @@ use cassowary_testnet::hostile::history::{
     Behaviour, Forger, ForgerOptions, HostilePeerOptions, run_hostile_peer,
 };
 use cassowary_types::NetworkConfig;
+use cassowary_types::share::{Segment, Share, ShareRecord};
 
 use super::test_peer::TestPeerArguments;
 
@@ -27,13 +28,34 @@ pub struct Arguments {
     /// Take a new identity after each ban.
     #[arg(long)]
     renew_identity: bool,
+    /// Claim to store every segment.
+    #[arg(long)]
+    claim_all_segments: bool,
+    /// Claim the share of a node without validators, with a seed that selects this segment.
+    #[arg(long, value_name = "INDEX", conflicts_with = "claim_all_segments")]
+    claim_segment: Option<Segment>,
     /// Receives a line for each identity and each peer that it has attacked.
     #[arg(long, value_name = "FILE")]
     observation_file: Option<PathBuf>,
 }
 
+impl Arguments {
+    fn create_share_record(&self) -> ShareRecord {
+        let create_record = |share| ShareRecord {
+            seed: rand::random(),
+            share,
+            end_segment: u32::MAX,
+            ..Default::default()
+        };
+        let mut records = std::iter::repeat_with(|| create_record(Share::MIN_DEFAULT));
+        let record = self.claim_segment.and_then(|segment| records.find(|it| it.contains(segment)));
+        record.or(self.claim_all_segments.then(|| create_record(Share::ALL))).unwrap_or_default()
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let share = arguments.create_share_record();
     let peer = arguments.peer;
     let config = NetworkConfig::load(&peer.network)?;
     let anchor = ChainStore::open(peer.open_disk(CHAIN_DIRECTORY)?, &config)?
@@ -62,6 +84,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = HostilePeerOptions {
         listen_address: peer.listen,
         peers: peer.peers,
+        share,
         renews_identity: arguments.renew_identity,
         log: arguments.observation_file.as_deref().map(ObservationLog::open).transpose()?,
     };

@@ -136,3 +136,33 @@ fn old_reads_give_latencies_and_a_wrong_one_is_a_violation() {
     fixture.add(1, 6.0, Observation::OldRead(OldRead { is_wrong: true, ..read }.into()));
     fixture.assert_violates(Promise::P4, "that its record refutes");
 }
+
+#[test]
+fn read_back_needs_every_segment_and_every_archived_payload() {
+    use crate::checker::record::ReadBackSample;
+
+    let create_fixture = |sample: ReadBackSample, segment_count| {
+        let mut fixture = Fixture::new("");
+        let scenario = &mut fixture.plan.scenario;
+        (scenario.classes[1].read_back_slot, scenario.payload_retention) =
+            (Some(1), scenario.history_slots - 10);
+        let first_slots = (0..scenario.get_read_back_end_slot()).step_by(256).take(segment_count);
+        let plan = fixture.plan.clone();
+        for first_slot in first_slots {
+            for process in
+                plan.processes.iter().filter(|it| plan.get_class(it).read_back_slot.is_some())
+            {
+                let sample = ReadBackSample { first_slot, ..sample.clone() };
+                fixture.add(process.index, 5.0, Observation::ReadBack(sample.into()));
+            }
+        }
+        fixture
+    };
+    let sample = ReadBackSample { last_gone_slot: Some(9), ..Default::default() };
+    create_fixture(sample.clone(), usize::MAX).assert_passes();
+    create_fixture(sample.clone(), 1).assert_violates(Promise::P3, "has not served all");
+    let gone = ReadBackSample { last_gone_slot: Some(10), ..sample.clone() };
+    create_fixture(gone, usize::MAX).assert_violates(Promise::P3, "answered 410");
+    let wrong = ReadBackSample { wrong_slots: vec![3], ..sample };
+    create_fixture(wrong, usize::MAX).assert_violates(Promise::P4, "their records refute");
+}

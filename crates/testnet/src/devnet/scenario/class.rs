@@ -63,6 +63,8 @@ pub struct NodeClass {
     pub memory_limit_mib: u64,
     /// The traffic on each member's API.
     pub light_clients: LightClientLoad,
+    /// The run slot from which a client reads every block and payload from each member.
+    pub read_back_slot: Option<u64>,
     /// The behaviours of hostile members, assigned in rotation.
     pub behaviours: Vec<Behaviour>,
     /// Replaces `behaviours` with floods of the live chain, which sign for the class's `stake`.
@@ -107,6 +109,7 @@ impl NodeClass {
             accepts_inbound: true,
             memory_limit_mib: 256,
             light_clients: LightClientLoad::default(),
+            read_back_slot: None,
             behaviours: vec![Behaviour::FakeHistory],
             floods: Vec::new(),
             relay_behaviours: Vec::new(),
@@ -199,6 +202,12 @@ impl NodeClass {
             self.count == 0 || (first_slot <= last_slot && last_slot < run_slots),
             "start_slots is {:?}, expected an increasing pair below slots ({run_slots})",
             self.start_slots
+        );
+        ensure!(
+            self.read_back_slot.is_none_or(
+                |slot| slot < run_slots && matches!(self.role, Role::Node | Role::Joiner)
+            ),
+            "read_back_slot needs the role node or joiner, and must be below slots ({run_slots})"
         );
         self.links.iter().try_for_each(LinkSetting::validate)?;
         self.light_clients.validate()

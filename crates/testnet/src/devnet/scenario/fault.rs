@@ -19,6 +19,8 @@ pub enum FaultKind {
     Pause,
     /// Files cannot grow. A node that stops is restarted at the end.
     FullDisk,
+    /// The volume reports less free space than its reserve.
+    LowDisk,
     /// Every fsync takes `delay_ms` longer.
     SlowDisk,
     /// Every fsync fails. A node that stops is restarted at the end.
@@ -98,6 +100,9 @@ pub struct Fault {
     pub repeat_count: usize,
     #[serde(default)]
     pub period_slots: f64,
+    /// The fault hits its targets one by one, this far apart.
+    #[serde(default)]
+    pub stagger_slots: f64,
     /// Something else applies the fault, and the launcher only expects it.
     #[serde(default)]
     pub external: bool,
@@ -115,6 +120,7 @@ impl FaultKind {
             Self::Partition
                 | Self::Clock
                 | Self::SlowDisk
+                | Self::LowDisk
                 | Self::HoldVotes
                 | Self::DropPayloads
                 | Self::PauseProposals
@@ -142,6 +148,10 @@ impl Fault {
         ensure!(repeat_count <= MAX_REPEAT_COUNT, "repeat_count exceeds {MAX_REPEAT_COUNT}");
         ensure!((0.0..=1e9).contains(&slots), "slots is {slots}, expected 0 to 1e9");
         ensure!(repeat_count == 0 || period_slots > slots, "period_slots must exceed slots");
+        ensure!(
+            self.stagger_slots == 0.0 || (self.stagger_slots > 0.0 && !self.targets.is_empty()),
+            "stagger_slots must be positive, and needs targets"
+        );
         let last_slot = slot + period_slots * repeat_count as f64;
         ensure!(
             slot >= 0.0 && last_slot < run_slots as f64,

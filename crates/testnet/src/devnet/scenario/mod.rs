@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use cassowary_types::SignatureScheme;
-use cassowary_types::constants::MAX_VALIDATOR_COUNT;
+use cassowary_types::constants::{MAX_VALIDATOR_COUNT, SLOTS_PER_EPOCH};
 use serde::{Deserialize, Serialize};
 
 pub use self::class::{NodeClass, Role};
@@ -198,6 +198,14 @@ impl Scenario {
     /// Returns the undisturbed time in which a node must catch up and backfill.
     pub fn get_settling_slots(&self) -> f64 {
         (10_000 + 2 * self.slot_ms + self.history_slots / 2) as f64 / self.slot_ms as f64
+    }
+
+    /// Returns the slot before which `read_back_slot` reads. The slots before it can be finalized when the first read starts.
+    pub fn get_read_back_end_slot(&self) -> u64 {
+        let start_slot =
+            self.classes.iter().filter_map(|class| class.read_back_slot).min().unwrap_or(0);
+        (self.history_slots + start_slot)
+            .saturating_sub(self.checks.finality_lag_epochs.max(4) * SLOTS_PER_EPOCH)
     }
 
     /// Returns whether a joiner backfills for long enough to meet a hostile peer.

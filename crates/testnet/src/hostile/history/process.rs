@@ -16,6 +16,7 @@ use cassowary_types::p2p::{
     HistoryCoverage, NetworkCommand, NetworkEvent, OutboundRequest, PeerId, Refusal, RequestId,
     Service, Verdict,
 };
+use cassowary_types::share::ShareRecord;
 use cassowary_types::{Encode, NetworkConfig, read_system_time};
 use tokio::net::UdpSocket;
 
@@ -41,6 +42,8 @@ pub struct HostilePeerOptions {
     pub peers: Vec<PeerAddress>,
     /// Takes a new identity whenever a peer that was lied to disconnects.
     pub renews_identity: bool,
+    /// The share that each identity claims.
+    pub share: ShareRecord,
     /// Receives the first attack of each identity on each connection.
     pub log: Option<ObservationLog>,
 }
@@ -126,6 +129,7 @@ async fn serve_requests(
     options: &HostilePeerOptions,
 ) -> anyhow::Result<()> {
     let mut recorder = AttackRecorder::new(options, identity);
+    history.commands.send(NetworkCommand::AdvertiseShare(options.share)).await?;
     history.commands.send(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete)).await?;
     let chunk_count = forger.build_availability().availability.anchor_slot / SLOTS_PER_CHUNK;
     let (mut peers, mut deceived_peers) = (BTreeSet::new(), BTreeSet::new());

@@ -1,5 +1,4 @@
 //! Many `PeerManager`s on virtual time, with the delays of the five regions.
-#![allow(dead_code)]
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -9,18 +8,21 @@ use cassowary_links::Topology;
 use cassowary_network::limits::*;
 use cassowary_network::peers::*;
 use cassowary_types::p2p::PeerId;
+use cassowary_types::share::Segment;
 use cassowary_types::{Root, Timestamp};
 
 pub const SLOT_DURATION: Duration = Duration::from_secs(12);
 pub const START_TIME: Timestamp = Timestamp::from_secs(1_000_000);
 const BOOT_NODE_COUNT: usize = 2;
+/// The side of the nodes that have stopped for good.
+const STOPPED_SIDE: u8 = u8::MAX;
 
 pub fn get_peer_id(index: usize) -> PeerId {
     PeerId(Root::left_padding_from(&(index as u32).to_be_bytes()))
 }
 
 pub fn get_index(peer: PeerId) -> usize {
-    u32::from_be_bytes(peer.0[28..].try_into().unwrap()) as usize
+    u32::from_be_bytes(std::array::from_fn(|index| peer.0[28 + index])) as usize
 }
 
 pub fn get_address(index: usize) -> SocketAddr {
@@ -81,9 +83,12 @@ pub struct Simulation {
     pub now: Timestamp,
     pub dial_count: usize,
     pub admission_count: usize,
+    /// The handshakes that a search for holders has completed.
+    pub holder_dial_count: usize,
     configs: Vec<PeerManagerConfig>,
     messages: BTreeMap<(Timestamp, u64), (Route, Message)>,
     next_id: u64,
+    tick_start_time: Timestamp,
 }
 
 impl Simulation {
@@ -101,6 +106,8 @@ impl Simulation {
 
             dial_count: 0,
             admission_count: 0,
+            holder_dial_count: 0,
+            tick_start_time: START_TIME,
             configs: configs.collect(),
             messages: BTreeMap::new(),
             next_id: 0,
@@ -113,16 +120,63 @@ impl Simulation {
         self.nodes[index] = PeerManager::new(self.configs[index].clone());
     }
 
+    pub fn is_boot_node(index: usize) -> bool {
+        index < BOOT_NODE_COUNT
+    }
+
+    pub fn is_running(&self, index: usize) -> bool {
+        self.sides[index] != STOPPED_SIDE
+    }
+
+    /// The node vanishes without closing its connections.
+    pub fn stop_node(&mut self, index: usize) {
+        for peer in Vec::from_iter(self.list_peers(index)) {
+            self.links.remove(&(index, peer));
+        }
+        (self.sides[index], self.nodes[index]) =
+            (STOPPED_SIDE, PeerManager::new(self.configs[index].clone()));
+    }
+
+    /// Starts a node with a new identity and address on a link like that of the node `model`, and returns its index.
+    pub fn add_node_like(&mut self, model: usize) -> usize {
+        let (index, config) = (self.nodes.len(), &self.configs[model]);
+        let config = create_config(index, config.target_peer_count, config.max_peer_count);
+        self.nodes.push(PeerManager::new(config.clone()));
+        self.configs.push(config);
+        self.topology.hosts.push(self.topology.hosts[model]);
+        self.sides.push(self.sides[model]);
+        self.firewalled_nodes.extend(self.firewalled_nodes.contains(&model).then_some(index));
+        self.running_count = self.nodes.len();
+        index
+    }
+
+    pub fn find_holders(&mut self, index: usize, segment: Segment) {
+        self.nodes[index].find_holders(segment, true, self.now);
+        self.run_actions(index);
+    }
+
     pub fn run_slots(&mut self, slot_count: u32) {
         self.run_for(SLOT_DURATION * slot_count);
     }
 
     pub fn run_for(&mut self, duration: Duration) {
-        let (end, tick_interval) = (self.now + duration, self.nodes[0].get_tick_interval());
+        let end = self.now + duration;
         while self.now < end {
-            let (start, count) = (self.now, self.running_count);
-            for index in 0..count {
-                self.deliver_until(start + tick_interval * (index as u32 + 1) / count as u32);
+            self.run_tick_part(0, 1);
+        }
+    }
+
+    /// Runs part `part_index` of a tick interval. The nodes' ticks are spread evenly over the interval.
+    pub fn run_tick_part(&mut self, part_index: usize, part_count: usize) {
+        let (count, tick_interval) = (self.running_count, self.nodes[0].get_tick_interval());
+        if part_index == 0 {
+            self.tick_start_time = self.now;
+        }
+        for index in count * part_index / part_count..count * (part_index + 1) / part_count {
+            self.deliver_until(
+                self.tick_start_time + tick_interval * (index as u32 + 1) / count as u32,
+            );
+            if self.is_running(index) {
                 self.nodes[index].handle_tick(self.now);
                 self.run_actions(index);
             }
@@ -133,8 +187,14 @@ impl Simulation {
         while let Some(entry) = self.messages.first_entry().filter(|entry| entry.key().0 <= end) {
             let ((time, _), (route, message)) = entry.remove_entry();
             self.now = time;
-            self.deliver_message(route, message);
-            self.run_actions(route.receiver);
+            match message {
+                _ if self.is_running(route.receiver) => {
+                    self.deliver_message(route, message);
+                    self.run_actions(route.receiver);
+                }
+                Message::Hello(target, _) => self.schedule_dial_timeout(route, target),
+                _ => {}
+            }
         }
         self.now = end;
     }
@@ -211,6 +271,7 @@ impl Simulation {
         let answer = match message {
             Message::Handshake(target) => {
                 let Some(hello) = node.create_dial_hello(target, handshake, now) else { return };
+                self.holder_dial_count += usize::from(hello.needed_segment.is_some());
                 Message::Hello(target, hello)
             }
             Message::Hello(target, hello) => {
