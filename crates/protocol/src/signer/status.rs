@@ -83,7 +83,7 @@ pub enum NotSigningReason {
     StartSlots { resume_slot: Slot },
     #[error("the keys have no validator index yet, since their deposits are not finalized")]
     PendingDeposit,
-    #[error("the validators were slashed or ejected and have exited")]
+    #[error("the validators have exited")]
     Exited,
 }
 

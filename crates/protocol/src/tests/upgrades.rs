@@ -109,6 +109,43 @@ fn late_node_drops_only_the_blocks_of_its_old_rules() {
     assert_eq!(node.get_chain().get_head().root, new.get_head_root());
 }
 
+/// Keys that have used the old rules' justification as a source can vote on no other branch.
+#[test]
+fn removal_of_a_late_schedule_restores_what_the_old_rules_had_justified() {
+    let (mut old, mut new) = (create_builder(false), create_builder(true));
+    let old_blocks = build_blocks(&mut old, UPGRADE_SLOT..UPGRADE_SLOT + 40);
+    assert_eq!(old.get_state().get_justified_checkpoint().epoch, 256);
+    let disk = create_disk(old.get_config(), &old_blocks);
+    let options = BlockOptions { participation: 0.2, ..Default::default() };
+    for slot in [UPGRADE_SLOT + 40, UPGRADE_SLOT + 80] {
+        let mut node = open_node(new.get_config(), &disk, slot, 0).unwrap();
+        let new_blocks = Vec::from_iter((0..40).map(|_| new.build_block(&options).unwrap()));
+        import_blocks(node.get_chain_mut(), &new_blocks);
+        assert_eq!(node.get_chain().get_head().root, new.get_head_root());
+        assert!(!old_blocks.iter().any(|it| node.get_chain().has_block(it.root)));
+    }
+    let node = open_node(old.get_config(), &disk, UPGRADE_SLOT + 80, 0).unwrap();
+    assert_eq!(node.get_chain().get_head().root, old.get_head_root());
+}
+
+#[test]
+fn votes_for_blocks_before_an_upgrade_need_no_replay() {
+    let mut builder = create_builder(true);
+    let blocks = build_blocks(&mut builder, UPGRADE_SLOT..UPGRADE_SLOT + 24);
+    let disk = create_disk(builder.get_config(), &blocks);
+    let mut node = open_node(builder.get_config(), &disk, UPGRADE_SLOT + 24, 0).unwrap();
+    let (chain, call_count) = (node.get_chain_mut(), disk.get_call_count());
+    let old_blocks = &COMMON.1[COMMON.1.len() - 32..];
+    for built in old_blocks {
+        chain.get_committee(built.root, built.header.slot).unwrap();
+        chain.get_committee(built.root, UPGRADE_SLOT + 23).unwrap();
+    }
+    assert_eq!(disk.get_call_count(), call_count);
+    // Only a shuffling that is two epochs after its block needs a state.
+    chain.get_committee(old_blocks[8].root, UPGRADE_SLOT + 32).unwrap();
+    assert!(disk.get_call_count() > call_count);
+}
+
 /// Returns what a node of the chain of `builder` offers two slots into the upgrade's epoch.
 fn create_signed_rules(mut builder: ChainBuilder) -> SignedRules {
     let blocks = build_blocks(&mut builder, UPGRADE_SLOT..UPGRADE_SLOT + 2);

@@ -449,12 +449,14 @@ impl Generator {
         });
     }
 
-    /// The first host is never late, so that a holder of the whole chain remains.
+    /// One or two hosts are late, so up to half of the stake. The first keeps the whole chain.
     fn add_late_schedule(&mut self) {
-        let host = self.random.random_range(1..self.validator_host_count);
         let upgrade_time = convert_slots(SLOTS_PER_EPOCH + 1);
-        let time = upgrade_time + self.draw_duration(self.get_end_time() - upgrade_time);
-        self.scenario.faults.push((time, Fault::InstallSchedule(host)));
+        let first_host = self.random.random_range(1..self.validator_host_count - 1);
+        for host in first_host..first_host + self.draw_item(&[1, 2]) {
+            let time = upgrade_time + self.draw_duration(self.get_end_time() - upgrade_time);
+            self.scenario.faults.push((time, Fault::InstallSchedule(host)));
+        }
     }
 
     fn add_joiners(&mut self) {
