@@ -135,13 +135,13 @@ impl Node {
 
     /// Returns what the node may report, as of the last `update_head`: nothing while it waits.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        let is_trusted = self.rules.find_readiness(self.get_chain()).is_none();
+        let is_trusted = self.rules.find_wait_reason(self.get_chain()).is_none();
         (is_trusted && self.readiness.may_report()).then(|| self.importer.chain.get_snapshot())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
     pub fn get_readiness(&self) -> Readiness {
-        self.rules.find_readiness(self.get_chain()).unwrap_or(self.readiness.get_readiness())
+        self.rules.limit_readiness(self.get_chain(), self.readiness.get_readiness())
     }
 
     /// Returns how many of the node's validators are not signing, and why.

@@ -13,6 +13,8 @@ use crate::{Chain, ProtocolError, Readiness, WaitReason};
 
 /// Each costs about 2 ms under BLS, and any node can send one.
 const MAX_SIGNATURE_CHECKS_PER_SLOT: usize = 4;
+/// Seats that under two thirds of the stake are four standard deviations from holding.
+const DECISIVE_SEAT_COUNT: usize = SYNC_COMMITTEE_SIZE * 3 / 4;
 
 #[derive(Debug, Default)]
 pub(super) struct RulesMonitor {
@@ -24,8 +26,8 @@ pub(super) struct RulesMonitor {
     expiry: Option<TrustExpired>,
     /// The period of the `SignedRules` that this node offers.
     signed_period: Period,
-    /// The slot of a header with other rules that a majority of this node's sync committee has signed.
-    other_rules_slot: Option<Slot>,
+    /// The fields of `WaitReason::OtherRules`.
+    other_rules: Option<(Slot, bool)>,
     signature_checks: (Slot, usize),
 }
 
@@ -86,25 +88,39 @@ impl RulesMonitor {
         }
     }
 
-    /// Renews the trust of a node that has caught up. Returns false instead if it must wait.
+    /// Renews the trust of a node that has caught up, unless it must wait. Returns whether it may sign.
     pub fn record_current(&mut self, chain: &Chain) -> bool {
-        let is_current = self.find_readiness(chain).is_none();
-        self.trusted_epoch = self.trusted_epoch.max(self.epoch.filter(|_| is_current).unwrap_or(0));
-        is_current
+        let reason = self.find_wait_reason(chain);
+        let current_epoch = self.epoch.filter(|_| reason.is_none());
+        self.trusted_epoch = self.trusted_epoch.max(current_epoch.unwrap_or(0));
+        reason.is_none_or(WaitReason::allows_signing)
     }
 
-    /// Returns why the node neither reports nor signs, whatever else it has seen.
-    pub fn find_readiness(&self, chain: &Chain) -> Option<Readiness> {
-        let reason = match self.expiry {
+    /// Returns `readiness`, unless `find_wait_reason` overrides it.
+    pub fn limit_readiness(&self, chain: &Chain, readiness: Readiness) -> Readiness {
+        let Some(mut reason) = self.find_wait_reason(chain) else { return readiness };
+        if let (WaitReason::OtherRules { may_sign, .. }, Readiness::Waiting { reason: own, .. }) =
+            (&mut reason, readiness)
+        {
+            *may_sign &= own.allows_signing();
+        }
+        Readiness::Waiting { reason, stake: Default::default() }
+    }
+
+    /// Returns why the node does not report, whatever else it has seen.
+    pub fn find_wait_reason(&self, chain: &Chain) -> Option<WaitReason> {
+        Some(match self.expiry {
             Some(TrustExpired { expiry_epoch, .. }) => WaitReason::TrustExpired { expiry_epoch },
-            None => WaitReason::OtherRules { slot: self.find_other_rules_slot(chain)? },
-        };
-        Some(Readiness::Waiting { reason, stake: Default::default() })
+            None => {
+                let (slot, may_sign) = self.find_other_rules(chain)?;
+                WaitReason::OtherRules { slot, may_sign }
+            }
+        })
     }
 
-    /// The node's own later finality refutes it.
-    fn find_other_rules_slot(&self, chain: &Chain) -> Option<Slot> {
-        self.other_rules_slot.filter(|slot| *slot > get_start_slot(chain.get_finalized().epoch))
+    /// The node's own later finality refutes them.
+    fn find_other_rules(&self, chain: &Chain) -> Option<(Slot, bool)> {
+        self.other_rules.filter(|(slot, _)| *slot > get_start_slot(chain.get_finalized().epoch))
     }
 
     /// Offers the first header of each period that a majority has signed, for nodes with another schedule.
@@ -139,7 +155,12 @@ impl RulesMonitor {
         let Ok(members) = chain.get_head_state().get_sync_committee_indices(header.slot) else {
             return;
         };
-        if self.find_other_rules_slot(chain).is_some()
+        // If neither side can finalize, the remedy is that one joins the other, whose votes it then needs.
+        // Only the majority rule keeps the leak from finalizing a minority's branch meanwhile.
+        let may_sign = sync_aggregate.sync_committee_bits.num_set_bits() < DECISIVE_SEAT_COUNT
+            && rules.has_ledger()
+            && rules.parameters.majority_percent >= 50;
+        if self.find_other_rules(chain).is_some_and(|(_, is_signing)| may_sign || !is_signing)
             || header.slot <= get_start_slot(anchor.checkpoint.epoch)
             || !has_majority(&sync_aggregate)
             || proof.verify(header.state_root).is_none_or(|summary| summary.matches(&rules))
@@ -153,8 +174,8 @@ impl RulesMonitor {
             config.get_signing_root(Domain::SyncCommittee, header.tree_hash_root()),
             &sync_aggregate.sync_committee_signature,
         ) {
-            self.other_rules_slot = Some(header.slot);
-            tracing::error!("{}", WaitReason::OtherRules { slot: header.slot });
+            self.other_rules = Some((header.slot, may_sign));
+            tracing::error!("{}", WaitReason::OtherRules { slot: header.slot, may_sign });
         }
     }
 

@@ -30,8 +30,9 @@ impl fmt::Display for StakeShare {
 pub enum WaitReason {
     /// The node has no chain yet, or is restoring it.
     Chain,
-    /// A majority of the node's sync committee has signed a block of `slot` with other rules.
-    OtherRules { slot: Slot },
+    /// A majority of the node's sync committee has signed a block of `slot` with other rules. With
+    /// `may_sign`, the node's own rules can still prevail, and would need its votes for that.
+    OtherRules { slot: Slot, may_sign: bool },
     /// The node has not been current for the trust period, and imports nothing.
     TrustExpired { expiry_epoch: Epoch },
     /// The node's own records, or a chain with majority votes, reach `slot`.
@@ -70,6 +71,7 @@ impl WaitReason {
                 | Self::UnprovenFloor(_)
                 | Self::EarlyBlocks
                 | Self::MissingBlocks { .. }
+                | Self::OtherRules { may_sign: true, .. }
         )
     }
 
@@ -104,7 +106,7 @@ impl fmt::Display for WaitReason {
                 "the trust period ended with epoch {expiry_epoch}; if the clock is right, restart with a recent \
                  --checkpoint"
             ),
-            Self::OtherRules { slot } => write!(
+            Self::OtherRules { slot, .. } => write!(
                 formatter,
                 "a majority has signed a block of slot {slot} under another schedule; restart with the \
                  network's upgrades.toml beside the network file"

@@ -70,8 +70,18 @@ fn open_node(
     slot: Slot,
     trusted_epoch: u64,
 ) -> Result<Node, ProtocolError> {
-    let store = ChainStore::open(disk.clone(), config).unwrap();
     let keys = KeyStore::create(&MemoryDisk::default(), config, Vec::new(), 0).unwrap();
+    open_node_with_keys(config, disk, keys, slot, trusted_epoch)
+}
+
+fn open_node_with_keys(
+    config: &NetworkConfig,
+    disk: &Arc<MemoryDisk>,
+    keys: KeyStore,
+    slot: Slot,
+    trusted_epoch: u64,
+) -> Result<Node, ProtocolError> {
+    let store = ChainStore::open(disk.clone(), config).unwrap();
     let options = StartOptions { is_evidence_waived: true, trusted_epoch, ..Default::default() };
     Node::open(config.clone(), store, keys, options, config.get_slot_start(slot))
 }
@@ -147,8 +157,9 @@ fn votes_for_blocks_before_an_upgrade_need_no_replay() {
 }
 
 /// Returns what a node of the chain of `builder` offers two slots into the upgrade's epoch.
-fn create_signed_rules(mut builder: ChainBuilder) -> SignedRules {
-    let blocks = build_blocks(&mut builder, UPGRADE_SLOT..UPGRADE_SLOT + 2);
+fn create_signed_rules(mut builder: ChainBuilder, sync_participation: f64) -> SignedRules {
+    let options = BlockOptions { sync_participation, ..Default::default() };
+    let blocks = [(); 2].map(|()| builder.build_block(&options).unwrap());
     let disk = create_disk(builder.get_config(), &blocks);
     let mut node = open_node(builder.get_config(), &disk, UPGRADE_SLOT + 1, 0).unwrap();
     poll_slots(&mut node, UPGRADE_SLOT + 1..UPGRADE_SLOT + 2).unwrap();
@@ -165,10 +176,10 @@ fn create_signed_rules(mut builder: ChainBuilder) -> SignedRules {
 fn node_withholds_its_head_only_for_other_rules_that_its_sync_committee_has_signed() {
     for has_schedule in [false, true] {
         let (own, mut other) = (create_builder(has_schedule), create_builder(!has_schedule));
-        let valid = create_signed_rules(other.clone());
+        let valid = create_signed_rules(other.clone(), 1.0);
         let mut forged_signature = valid.clone();
         forged_signature.sync_aggregate.sync_committee_bits.set(0, false).unwrap();
-        let own_rules = create_signed_rules(own.clone());
+        let own_rules = create_signed_rules(own.clone(), 1.0);
         let foreign_branch = SignedRules { proof: valid.proof.clone(), ..own_rules.clone() };
         let parent = other.build_block(&BlockOptions::default()).unwrap();
         let options = BlockOptions { sync_participation: 0.45, ..Default::default() };
@@ -193,12 +204,43 @@ fn node_withholds_its_head_only_for_other_rules_that_its_sync_committee_has_sign
             node.handle_event(event, config.get_slot_start(slot)).unwrap();
             let is_withheld = matches!(
                 node.get_readiness(),
-                Readiness::Waiting { reason: WaitReason::OtherRules { slot: UPGRADE_SLOT }, .. }
+                Readiness::Waiting {
+                    reason: WaitReason::OtherRules { slot: UPGRADE_SLOT, .. },
+                    ..
+                }
             );
             assert_eq!(is_withheld, index == cases.len() - 1, "case {index}");
         }
         poll_slots(&mut node, slot..slot + 40).unwrap();
         assert!(node.get_snapshot().is_none());
+    }
+}
+
+#[test]
+fn node_under_the_majority_rule_signs_until_other_rules_can_finalize() {
+    for (has_schedule, expected) in [(true, [true, false]), (false, [false, false])] {
+        let own = create_builder(has_schedule);
+        let (config, mut slot) = (own.get_config(), UPGRADE_SLOT + 2);
+        let keys = (0..).zip(own.get_secret_keys());
+        let keys = keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() });
+        let keys = KeyStore::create(&MemoryDisk::default(), config, keys.take(16).collect(), 0);
+        let mut node =
+            open_node_with_keys(config, &create_disk(config, &[]), keys.unwrap(), slot, 0).unwrap();
+        let has_voted = [0.6, 0.9].map(|participation| {
+            let rules = create_signed_rules(create_builder(!has_schedule), participation);
+            let event = NetworkEvent::SignedRules(rules.as_ssz_bytes().into());
+            node.handle_event(event, config.get_slot_start(slot)).unwrap();
+            node.take_commands();
+            for twelfths in 0..12 * 64 {
+                node.poll(config.get_slot_time(slot + twelfths / 12, twelfths as u32 % 12)).unwrap();
+                node.update_head().unwrap();
+            }
+            slot += 64;
+            assert!(node.get_snapshot().is_none());
+            let is_vote = |it| matches!(it, NetworkCommand::Publish { topic: Topic::SubnetVote(_), body } if !crate::votes::is_presence(Topic::Aggregate, &body));
+            node.take_commands().into_iter().any(is_vote)
+        });
+        assert_eq!(has_voted, expected, "has_schedule {has_schedule}");
     }
 }
 
