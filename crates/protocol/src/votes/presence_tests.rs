@@ -57,6 +57,21 @@ fn presence_with_any_changed_bit_or_signers_outside_its_subnet_is_not_accepted()
     assert_eq!([(); 2].map(|()| submit(Topic::SubnetVote(0), &valid)), [Accept, Ignore]);
 }
 
+/// A node that restarts from genesis lacks the keys of later deposits, and must not ban their hosts.
+#[test]
+fn presence_of_an_unknown_validator_is_ignored_under_version_2() {
+    let options = GenesisOptions { parameters: Some(Default::default()), ..Default::default() };
+    let builder = ChainBuilder::with_options(&options);
+    let (mut chain, mut pools) = (open_chain(&builder), create_open_pools());
+    let count = options.validator_count;
+    for (validators, expected) in [(count - 2..count + 2, Ignore), (count - 2..count, Accept)] {
+        let bytes = encode_presence(&builder, &chain, validators);
+        let outcome =
+            pools.handle_gossip(&mut chain, Topic::SubnetVote(0), &bytes, Timestamp::ZERO);
+        assert_eq!(outcome.unwrap(), expected);
+    }
+}
+
 #[test]
 fn flood_of_single_signatures_does_not_displace_an_aggregate() {
     let builder = ChainBuilder::new(1, 1024);
