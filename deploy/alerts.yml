@@ -23,9 +23,14 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Finality on {{ $labels.instance }} is {{ $value }} epochs behind." }
       - alert: CassowaryDuplicateKeys
-        expr: cassowary_local_validators_not_signing{reason="duplicate_keys"} > 0
+        expr: cassowary_duplicate_validator > 0
         labels: { severity: critical }
-        annotations: { summary: "Another node signs with the keys of {{ $labels.instance }}." }
+        annotations: { summary: "Another node signs for validator {{ $labels.index }} of {{ $labels.instance }}." }
+      - alert: CassowaryValidatorsGone
+        expr: cassowary_local_validators == 0 and max_over_time(cassowary_local_validators[6h]) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} had validators, and has none." }
       # After a power loss of the whole network, a quorum ends this wait within slots.
       - alert: CassowaryFenced
         expr: cassowary_local_validators_not_signing{reason="fence"} > 0
@@ -48,6 +53,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The chain lacks {{ $value | humanizePercentage }} of the votes of {{ $labels.instance }}."
+      - alert: CassowaryBlockMissed
+        expr: increase(cassowary_local_blocks_total{result="missed"}[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "The chain lacks a block of {{ $labels.instance }}. Its status page names the validator." }
       - alert: CassowaryBackfillStalled
         expr: >-
           cassowary_history_complete == 0

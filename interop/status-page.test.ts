@@ -119,3 +119,23 @@ test("keeps a peer's text as text, and refuses to parse HTML", async () => {
   assert.deepEqual(problems, []);
   await assert.rejects(page.evaluate("document.body.innerHTML = '<b></b>'"), /TrustedHTML/);
 });
+
+test("lists the node's validators in pages, and marks their problems", async () => {
+  const [none, some] = [{ included: "0", missed: "0" }, { included: "9", missed: "1" }];
+  const duties = { votes: some, blocks: none, sync_votes: none, rewards: "5000", penalties: "7000" };
+  const pubkey = `0x${"ab".repeat(48)}`;
+  const validator = { pubkey, index: "7", status: "active_ongoing", balance: "32000000000", duties };
+  const totals = { count: "51", balance: "32000000000", duties };
+  const path = "/cassowary/v1/local_validators?offset";
+  const [page, problems] = await openPage({
+    "/cassowary/v1/status": { ...liveStatus, validators: { count: "51", not_signing_count: "0" } },
+    [`${path}=0&count=50`]: { ...totals, validators: [{ ...validator, duplicate: true }] },
+    [`${path}=50&count=50`]: { ...totals, validators: [{ pubkey, status: "unknown" }] },
+  });
+  await page.locator("#validators").getByText("stopped: duplicate").waitFor();
+  assert.match(await page.locator("#validators").innerText(), /32.000000 ETH\s+-0.000002 ETH\s+1 of 10 missed/);
+  await page.getByRole("button", { name: "Next" }).click();
+  await page.locator("#validators").getByText("no finalized deposit").waitFor();
+  assert.ok(await page.getByRole("button", { name: "Next" }).isDisabled());
+  assert.deepEqual(problems, []);
+});

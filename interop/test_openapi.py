@@ -66,6 +66,14 @@ def test_successful_responses_conform(network: Network, path: str) -> None:
         operation.validate_response(response)
 
 
+def test_local_validators_conform(network: Network) -> None:
+    """The joiner of the other tests has none."""
+    operation = schemathesis.openapi.from_dict(load_document())["/cassowary/v1/local_validators"]
+    response = operation["GET"].Case().call(base_url=network.nodes[0].api_url)
+    assert response.json()["data"]["validators"]
+    operation["GET"].validate_response(response)
+
+
 def test_responses_to_generated_requests_conform(network: Network, tmp_path: Path) -> None:
     # Not `not_a_server_error`: 503 is documented, and any other 5xx fails the first check.
     checks = [

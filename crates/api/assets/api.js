@@ -30,6 +30,13 @@
  * @typedef {{ peer_id: string, address: string | null, reason: string, banned_at: string,
  *   expires_at: string }} Ban
  * @typedef {{ peers: Peer[], bans: Ban[] }} PeerTable
+ * @typedef {{ included: string, missed: string }} Outcomes
+ * @typedef {{ votes: Outcomes, blocks: Outcomes, sync_votes: Outcomes, rewards: string,
+ *   penalties: string }} DutyCounts
+ * @typedef {{ pubkey: string, status: string, index?: string, balance?: string,
+ *   duplicate?: boolean, duties?: DutyCounts }} LocalValidator
+ * @typedef {{ count: string, balance: string, duties: DutyCounts,
+ *   validators: LocalValidator[] }} LocalValidators
  */
 
 export const SLOTS_PER_EPOCH = 32;

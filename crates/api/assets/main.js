@@ -7,6 +7,7 @@ import { abbreviateId, createPlaceholder, getElement, setChildren } from "./dom.
 import { showHistory, showPeers } from "./panels.js";
 import { showSummary } from "./summary.js";
 import { drawTree } from "./tree.js";
+import { updateValidators } from "./validators.js";
 
 /** @typedef {"good" | "warning" | "bad"} Severity */
 
@@ -73,6 +74,10 @@ async function updatePeers() {
   if (status) showPeers(await fetchData("cassowary/v1/peers"));
 }
 
+async function updateOwnValidators() {
+  if (status) await updateValidators(Boolean(status.head) && status.validators.count !== "0");
+}
+
 async function updateIdentity() {
   if (!status || getElement("identity").textContent) return;
   /** @type {[{ version: string }, { peer_id: string }]} */
@@ -118,5 +123,6 @@ await startPolling(updateStatus, (error) => {
 await Promise.all([
   startPolling(updateTree, createErrorHandler("tree"), TREE_INTERVAL_FACTOR),
   startPolling(updatePeers, createErrorHandler("peers", "bans")),
+  startPolling(updateOwnValidators, createErrorHandler("validators")),
   startPolling(updateIdentity, console.warn),
 ]);

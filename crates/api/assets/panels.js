@@ -44,7 +44,7 @@ export function showHistory({ verified_ranges, anchor_slot }) {
 }
 
 /** @type {(headings: string[], rows: Child[][], placeholder: string) => HTMLElement} */
-function createTable(headings, rows, placeholder) {
+export function createTable(headings, rows, placeholder) {
   if (rows.length === 0) return createPlaceholder(placeholder);
   /** @type {(tag: string, cells: Child[]) => HTMLElement} */
   const createRow = (tag, cells) =>

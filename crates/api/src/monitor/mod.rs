@@ -164,8 +164,10 @@ impl Follower {
 /// Renders a series for each of the first duplicates of `key_list`, so that an alert can name them.
 pub fn render_duplicate_metrics(key_list: &KeyList) -> String {
     let indices = key_list.duplicate_indices.iter().take(MAX_LABELLED_VALIDATOR_COUNT);
-    let lines =
-        indices.map(|index| format!("cassowary_duplicate_validator{{index=\"{index}\"}} 1\n"));
+    let series = indices.map(|index| (index.to_string(), 1)).chain([("none".into(), 0)]);
+    let lines = series.map(|(index, value)| {
+        format!("cassowary_duplicate_validator{{index=\"{index}\"}} {value}\n")
+    });
     format!("# TYPE cassowary_duplicate_validator gauge\n{}\n", String::from_iter(lines))
 }
 

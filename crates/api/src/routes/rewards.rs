@@ -163,6 +163,8 @@ fn describe_vote_reward(reward: VoteReward, (name, value): (&str, u64)) -> Value
         "head": reward.head.to_string(),
         "target": reward.target.to_string(),
         "source": reward.source.to_string(),
+        // Only phase 0 has it, but Lodestar requires it.
+        "inclusion_delay": "0",
         "inactivity": reward.inactivity.to_string(),
     })
 }

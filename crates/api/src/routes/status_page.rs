@@ -37,6 +37,7 @@ pub async fn get_asset(PathText(name): PathText) -> ApiResult<impl IntoResponse>
         "panels.js" => (JAVASCRIPT, include_str!("../../assets/panels.js")),
         "summary.js" => (JAVASCRIPT, include_str!("../../assets/summary.js")),
         "tree.js" => (JAVASCRIPT, include_str!("../../assets/tree.js")),
+        "validators.js" => (JAVASCRIPT, include_str!("../../assets/validators.js")),
         _ => return Err(ApiError::NotFound("no such asset".into())),
     };
     Ok(build_response(media_type, contents))
