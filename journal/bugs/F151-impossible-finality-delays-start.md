@@ -9,9 +9,6 @@ One hostile peer that named future epochs thus kept all validators silent for ni
 
 ## Fix
 
-The search ignores a status that says that its node is current and has finalized the epoch on its own clock, or a later one. No honest node sends that.
-The starting node's clock plays no part, since it may be slow. A peer that is not current is still believed, for the same reason.
+The first fix ignored a status that contradicted itself, which left [K26](K26-hostile-claims-delay-a-start.md). Now no claim prolongs the search, and that filter is gone.
 
-A peer that claims possible finality still causes the delay, which is [K26](K26-hostile-claims-delay-a-start.md).
-
-Test: `finality_that_contradicts_its_own_status_does_not_delay_a_start` in `crates/protocol/src/tests/floods.rs`. The scenario passed both reruns. Cost: none.
+Test: `claim_of_finality_does_not_prolong_the_search` in `crates/protocol/src/tests/floods.rs`.

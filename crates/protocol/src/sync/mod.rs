@@ -27,7 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp, get_epoch};
+use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp};
 
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
@@ -145,14 +145,8 @@ impl Sync {
         self.claims.values().any(|claims| claims.get_clock_slot() > last_slot)
     }
 
-    /// Returns the highest finalized epoch in the peers' statuses. It skips a status that contradicts itself:
-    /// a node that has finalized the epoch on its own clock is not current.
     pub fn find_highest_finalized_epoch(&self) -> Epoch {
-        let is_possible = |claims: &&Claims| {
-            !claims.is_current_in(0)
-                || claims.get_finalized_epoch() < get_epoch(claims.get_clock_slot())
-        };
-        self.claims.values().filter(is_possible).map(Claims::get_finalized_epoch).max().unwrap_or(0)
+        self.claims.values().map(Claims::get_finalized_epoch).max().unwrap_or(0)
     }
 
     /// Returns the lowest head of the peers that have claimed to be current in `first_slot` or later.

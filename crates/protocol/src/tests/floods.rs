@@ -199,14 +199,16 @@ fn one_turn_imports_a_part_of_a_long_vote_response() {
 }
 
 #[test]
-fn finality_that_contradicts_its_own_status_does_not_delay_a_start() {
-    // The second peer may have a slow clock, and the third may hold a block that this node lacks.
-    for (epoch, is_current, is_delayed) in [(4, true, false), (4, false, true), (2, true, true)] {
+fn claim_of_finality_does_not_prolong_the_search() {
+    for (epoch, is_current) in [(4, true), (4, false), (2, true)] {
         let mut harness = Harness::start_at(130, VALIDATOR_COUNT, 1);
         let finalized = Checkpoint { epoch, root: Root::repeat_byte(1) };
         harness.answer_statuses(&Status { finalized, is_current, ..harness.build_status(&[]) });
-        (0..4).for_each(|_| harness.advance_time(SLOT_DURATION));
-        let state = harness.node.get_readiness().get_name();
-        assert_eq!(state == "peer_search", is_delayed, "epoch {epoch}, {is_current}: {state}");
+        let states = [(); 3].map(|()| {
+            let is_searching = harness.node.get_readiness().get_name() == "peer_search";
+            harness.advance_time(SLOT_DURATION);
+            is_searching
+        });
+        assert_eq!(states, [true, true, false], "epoch {epoch}, {is_current}");
     }
 }

@@ -10,6 +10,7 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::*;
 
 use super::endpoint::{TIMER_RESOLUTION, drain_datagrams, get_address};
+use super::keyless_attacker::record_publication;
 use super::network::{Event, Input, Network};
 use super::scenario::{HostIndex, VoteDelay};
 
@@ -28,6 +29,8 @@ pub struct CoreDriver {
     /// The time of the earliest `Input::CoreTimer` in the queue.
     timer_time: Timestamp,
     has_input: bool,
+    /// Whether the requests of the node's relay of nonces are dropped.
+    pub is_flooding: bool,
     buffer: Vec<u8>,
 }
 
@@ -45,6 +48,7 @@ impl CoreDriver {
             unvalidated_messages: BTreeSet::new(),
             timer_time: Timestamp::MAX,
             has_input: true,
+            is_flooding: false,
             buffer: Vec::new(),
         }
     }
@@ -56,6 +60,10 @@ impl CoreDriver {
 
     pub fn is_connected(&self, host: HostIndex) -> bool {
         self.peers.contains_key(&host)
+    }
+
+    pub fn iter_peers(&self) -> impl Iterator<Item = PeerId> {
+        self.peers.values().copied()
     }
 
     pub fn has_events(&self) -> bool {
@@ -109,6 +117,7 @@ impl CoreDriver {
     ) {
         match &command {
             NetworkCommand::Publish { topic, body } => {
+                record_publication(self.host, *topic, body, network);
                 if let Some(delay) = draw_vote_delay(*topic, network) {
                     network.counters.increment("delayed_votes");
                     let input =
@@ -117,6 +126,9 @@ impl CoreDriver {
                 }
             }
             NetworkCommand::ReportVerdict { id, .. } => _ = self.unvalidated_messages.remove(id),
+            NetworkCommand::Request(it) if self.is_flooding && it.service == Service::Challenge => {
+                return;
+            }
             NetworkCommand::Request(request) => {
                 self.sent_requests[channel as usize].insert(request.id);
             }

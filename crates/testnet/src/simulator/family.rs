@@ -80,6 +80,10 @@ pub enum Family {
     SignerFailover,
     /// The faults of `upgrade` or `staking`, while one host installs the schedule only after the upgrade.
     LateSchedule,
+    /// The faults of a family with restarts or restores, under version 2, where an answer needs a nonce.
+    Nonce,
+    /// Nodes are restored on slow clocks beside a peer that replays the gossip of that time, and floods nonces.
+    Replay,
 }
 
 impl Family {
@@ -113,7 +117,11 @@ impl Family {
         (Self::SiteRestore..=Self::LongAbsence).contains(&self)
             || matches!(
                 self,
-                Self::RecentBackup | Self::FileRestore | Self::PowerLoss | Self::MovedKeys
+                Self::RecentBackup
+                    | Self::FileRestore
+                    | Self::PowerLoss
+                    | Self::MovedKeys
+                    | Self::Replay
             )
     }
 

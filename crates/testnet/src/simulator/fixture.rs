@@ -40,10 +40,14 @@ pub enum FixtureKind {
     Upgrading,
     /// Like `Upgrading`, but at version 2 from genesis, with validators in every queue.
     Staking,
+    /// Like `Genesis` and `Short`, at version 2 and without users.
+    GenesisV2,
+    ShortV2,
 }
 
 impl FixtureKind {
-    fn has_upgrade(self) -> bool {
+    /// Users send operations only in these runs.
+    pub fn has_upgrade(self) -> bool {
         matches!(self, Self::Upgrading | Self::Staking)
     }
 }
@@ -80,10 +84,10 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn get_shared(kind: FixtureKind) -> &'static Self {
-        static FIXTURES: [OnceLock<Fixture>; 7] = [const { OnceLock::new() }; 7];
+        static FIXTURES: [OnceLock<Fixture>; 9] = [const { OnceLock::new() }; 9];
         let first_slot = match kind {
-            FixtureKind::Genesis => 0,
-            FixtureKind::Short | FixtureKind::Wide | FixtureKind::Uneven => {
+            FixtureKind::Genesis | FixtureKind::GenesisV2 => 0,
+            FixtureKind::Short | FixtureKind::ShortV2 | FixtureKind::Wide | FixtureKind::Uneven => {
                 22 * SLOTS_PER_EPOCH - 1
             }
             FixtureKind::Long => SLOTS_PER_PERIOD - 2 * SLOTS_PER_EPOCH - 1,
@@ -107,7 +111,11 @@ impl Fixture {
             has_uneven_balances: kind == FixtureKind::Uneven,
             genesis_time: GENESIS_TIME,
             slot_duration_ms: SLOT_DURATION.as_millis() as u64,
-            parameters: (kind == FixtureKind::Staking).then_some(parameters),
+            parameters: matches!(
+                kind,
+                FixtureKind::Staking | FixtureKind::GenesisV2 | FixtureKind::ShortV2
+            )
+            .then_some(parameters),
             account_count: FUNDED_ACCOUNT_COUNT as usize,
             ..GenesisOptions::default()
         };

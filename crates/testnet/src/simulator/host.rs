@@ -84,6 +84,17 @@ impl Disks {
     }
 }
 
+/// Returns the names and contents of the files on `disk`.
+fn read_files(disk: &MemoryDisk) -> Result<Vec<(String, Vec<u8>)>> {
+    let read_file = |name: String| {
+        let file = disk.open_file(&name)?;
+        let mut bytes = vec![0; file.get_length()? as usize];
+        file.try_read_at(0, &mut bytes)?;
+        Ok((name, bytes))
+    };
+    disk.list_files()?.into_iter().map(read_file).collect()
+}
+
 pub enum Program {
     Node(Box<NodeProcess>),
     Forger { forger: Box<Forger>, deceived_peers: Vec<PeerId> },
@@ -313,6 +324,11 @@ impl Host {
         world.checker.signatures.activities[self.index].has_suspect_keys |=
             has_changed_keys || crash.keys != Directory::Current;
         self.is_key_removed = crash.is_key_removed;
+        if crash.keys == Directory::Old
+            && read_files(&backup.keys)? != read_files(&self.disks.keys)?
+        {
+            world.checker.restarts.record_rollback(self.index);
+        }
         let Disks { chain, history, peers, keys, identity, .. } = &mut self.disks;
         match crash.data {
             Directory::Current => {}

@@ -14,6 +14,7 @@ mod forger;
 mod generator;
 mod host;
 mod join;
+mod keyless_attacker;
 mod ledger;
 mod network;
 mod operator;

@@ -13,6 +13,7 @@ use cassowary_types::p2p::{PeerId, Topic};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::keyless_attacker::Replay;
 use super::publisher::PublisherInput;
 use super::report::Counters;
 use super::scenario::{Fault, HostIndex, HostSet, LinkQuality, Role};
@@ -74,6 +75,7 @@ pub struct Network {
     pub random: Random,
     pub counters: Counters,
     pub quality: LinkQuality,
+    pub replay: Option<Replay>,
     /// By sender: the hosts that its datagrams do not reach.
     pub unreachable_hosts: Vec<HostSet>,
     /// Every identity that a host has had.
@@ -100,6 +102,7 @@ impl Network {
             links: VirtualLinks::new(Topology::new_worldwide(links, seed)),
             now,
             random,
+            replay: None,
             counters: Counters::default(),
             quality: LinkQuality::default(),
             unreachable_hosts: vec![HostSet::default(); roles.len()],

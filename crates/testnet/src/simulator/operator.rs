@@ -1,43 +1,54 @@
-//! The operator, who runs `keys accept-copy` only where the rules require it: the network does not finalize,
-//! and the stake that counts in no quorum exceeds a third.
+//! The operator, who runs `keys accept-copy` only where the rules require it, and only if that is safe. The consent
+//! thus excuses nothing.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use cassowary_protocol::duties::NotSigningReason;
+use cassowary_types::Slot;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Slot, get_start_slot};
 
 use super::host::{Host, World};
 use super::scenario::Role;
 
-/// Connected hosts that need no operator have finalized by this many slots after the last fault, unless their
-/// keys are observed first.
-pub const OPERATOR_DELAY_SLOTS: Slot = 5 * SLOTS_PER_EPOCH;
+/// By this many slots after the last fault, every host has its answer and the best chain.
+pub const OPERATOR_DELAY_SLOTS: Slot = SLOTS_PER_EPOCH;
 
-/// Accepts the directories of the hosts with suspect keys if the network needs that, and returns whether it did.
-pub fn accept_suspect_hosts(
-    hosts: &[Host],
-    world: &mut World,
-    recovery_slot: Slot,
-) -> Result<bool> {
+/// The network needs the consent for a host whose lost votes or reports no chain covers, so the run cannot recover.
+#[derive(Debug)]
+pub struct UnsafeConsent;
+
+impl std::fmt::Display for UnsafeConsent {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the fence holds a host that has lost more than any chain covers")
+    }
+}
+
+/// Accepts the hosts with suspect keys behind their fence, if the others are too few to finalize or form a quorum.
+pub fn accept_fenced_hosts(hosts: &mut [Host], world: &mut World) -> Result<()> {
     let World { scenario, checker, network, .. } = world;
-    let finalized = checker.finality.get_highest();
-    let state = &checker.ledger.get_block(finalized.root)?.state;
-    let is_suspect = |host: &&Host| checker.signatures.activities[host.index].has_suspect_keys;
-    let (suspect_hosts, other_hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(is_suspect);
-    let quorum_stake: u64 = (other_hosts.iter())
-        .filter(|host| !scenario.lost_hosts.contains(host.index))
-        .filter(|host| matches!(scenario.roles[host.index], Role::Validator(_)))
-        .flat_map(|host| host.get_validators(scenario))
-        .map(|index| state.get_vote_weight(*index as usize))
-        .sum();
-    if get_start_slot(finalized.epoch) >= recovery_slot
-        || 3 * quorum_stake >= 2 * state.compute_total_vote_weight()
-    {
-        return Ok(false);
+    let state = &checker.ledger.get_block(checker.finality.get_highest().root)?.state;
+    let (mut fenced_hosts, mut quorum_stake) = (Vec::new(), 0);
+    for host in hosts {
+        let node = host.get_node_process().and_then(|process| process.node.as_ref());
+        let reason = node.and_then(|node| node.get_signing_status().reason);
+        if matches!(reason, Some(NotSigningReason::Fence { .. }))
+            && checker.signatures.activities[host.index].has_suspect_keys
+        {
+            fenced_hosts.push(&*host);
+        } else if matches!(scenario.roles[host.index], Role::Validator(_))
+            && !scenario.lost_hosts.contains(host.index)
+        {
+            let indices = host.get_validators(scenario).iter().map(|index| *index as usize);
+            let indices = indices.filter(|index| *index < state.get_validator_count());
+            quorum_stake += indices.map(|index| state.get_vote_weight(index)).sum::<u64>();
+        }
     }
-    for host in &suspect_hosts {
+    if 3 * quorum_stake >= 2 * state.compute_total_vote_weight() {
+        return Ok(());
+    }
+    for host in fenced_hosts {
+        ensure!(checker.holds_own_history(host.index), UnsafeConsent);
         host.write_consent()?;
-        checker.record_consent(host.index, network.now);
+        network.counters.increment("accepted_copies");
     }
-    network.counters.add("accepted_copies", suspect_hosts.len() as u64);
-    Ok(!suspect_hosts.is_empty())
+    Ok(())
 }

@@ -58,6 +58,7 @@ pub enum Role {
     /// this many epochs before the newest finalized one.
     Joiner { checkpoint_age: u64 },
     /// A node without keys, through whose connections the adversary acts for these validators.
+    /// Without any, it floods nonces while other hosts start.
     Byzantine(Vec<ValidatorIndex>),
     /// A hostile history peer, which takes a new identity after each ban.
     Forger { behaviour: Behaviour, honest_response_count: usize },
@@ -201,6 +202,12 @@ pub enum Fault {
     Start(HostIndex),
     /// Restarts the host with the fixture's schedule. Until then it has none.
     InstallSchedule(HostIndex),
+    /// `host` records the gossip for `duration`, and then replays it to `victims`.
+    Replay {
+        host: HostIndex,
+        duration: Duration,
+        victims: HostSet,
+    },
     Attack(Option<Attack>),
     Reveal(RevealPolicy),
     Publisher(usize, PublisherFault),

@@ -13,8 +13,9 @@ use super::checker::{Checker, UnprotectedSignature};
 use super::fixture::Fixture;
 use super::generator::HOUR_MS;
 use super::host::{Host, World};
+use super::keyless_attacker::{Replay, flood_starting_hosts};
 use super::network::{Event, Input, Network};
-use super::operator::{OPERATOR_DELAY_SLOTS, accept_suspect_hosts};
+use super::operator::{OPERATOR_DELAY_SLOTS, UnsafeConsent, accept_fenced_hosts};
 use super::publisher::{Publisher, PublisherFault};
 use super::report::RunReport;
 use super::scenario::{Attack, Fault, HostSet, LinkQuality, Role, Scenario};
@@ -60,8 +61,6 @@ pub struct Simulation<'a> {
     adversary: Option<Adversary>,
     /// The first slot without a fault.
     recovery_slot: Slot,
-    /// The slot from which the time for the recovery counts: `recovery_slot`, or that of the operator's step.
-    timeout_start_slot: Slot,
 }
 
 impl<'a> Simulation<'a> {
@@ -77,7 +76,9 @@ impl<'a> Simulation<'a> {
             .collect::<Result<_>>()?;
         let mut adversary = None;
         for (host, role) in scenario.roles.iter().enumerate() {
-            if let Role::Byzantine(validators) = role {
+            if let Role::Byzantine(validators) = role
+                && !validators.is_empty()
+            {
                 adversary = Some(Adversary::new(host, validators.iter().copied().collect()));
             }
             if !matches!(role, Role::Joiner { .. }) {
@@ -98,7 +99,6 @@ impl<'a> Simulation<'a> {
             builder,
             adversary,
             recovery_slot,
-            timeout_start_slot: recovery_slot,
             publishers: Vec::new(),
             signer: None,
         })
@@ -113,6 +113,9 @@ impl<'a> Simulation<'a> {
         let mut result = self.run_events().and_then(|()| self.check_final_chain());
         if result.as_ref().is_err_and(|error| error.is::<UnprotectedSignature>()) {
             self.world.network.counters.increment("runs_ended_outside_assumptions");
+            result = Ok(());
+        } else if result.as_ref().is_err_and(|error| error.is::<UnsafeConsent>()) {
+            self.world.network.counters.increment("runs_ended_at_the_fence");
             result = Ok(());
         }
         for host in self.hosts.iter_mut().filter(|_| result.is_err()) {
@@ -199,7 +202,7 @@ impl<'a> Simulation<'a> {
                     .counters
                     .add("clocks_wrong_by_hours", (offset_ms.abs() >= HOUR_MS).into());
                 if offset_ms < 0 {
-                    world.checker.evidence.record_slow_clock(host);
+                    world.checker.record_slow_clock(host);
                 } else if offset_ms == 0 {
                     world.checker.record_clock_correction(host, now);
                 }
@@ -227,6 +230,10 @@ impl<'a> Simulation<'a> {
             Fault::Crash(host, crash) => hosts[host].schedule_crash(crash, world),
             Fault::Start(host) => hosts[host].start_process(world)?,
             Fault::InstallSchedule(host) => hosts[host].install_schedule(world),
+            Fault::Replay { host, duration, victims } => {
+                let end_time = now + duration;
+                world.network.replay = Some(Replay { host, delay: duration, end_time, victims });
+            }
             Fault::Attack(attack) => {
                 self.adversary.iter_mut().for_each(|adversary| adversary.attack = attack);
                 world.checker.convergence.has_flood |= attack == Some(Attack::StaleFlood);
@@ -308,6 +315,9 @@ impl<'a> Simulation<'a> {
         if let Some(adversary) = &mut self.adversary {
             adversary.handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
         }
+        if slot < self.recovery_slot {
+            flood_starting_hosts(&mut self.hosts, &mut self.world);
+        }
         self.check_convergence()?;
         if tick != TICKS_PER_SLOT - 2 {
             return Ok(false);
@@ -341,20 +351,14 @@ impl<'a> Simulation<'a> {
         let result = self.check_recovery();
         if let Some(signer) = &mut self.signer {
             signer.cancel_crash();
-            if slot == self.recovery_slot + OPERATOR_DELAY_SLOTS
-                && get_start_slot(self.world.checker.finality.get_highest().epoch)
-                    < self.recovery_slot
-                && signer.accept_fenced_keys(&mut self.world.network)?
-            {
-                self.timeout_start_slot = slot;
+        }
+        if slot == self.recovery_slot + OPERATOR_DELAY_SLOTS {
+            if let Some(signer) = &mut self.signer {
+                signer.accept_fenced_keys(&mut self.world.network)?;
             }
+            accept_fenced_hosts(&mut self.hosts, &mut self.world)?;
         }
-        if slot == self.recovery_slot + OPERATOR_DELAY_SLOTS
-            && accept_suspect_hosts(&self.hosts, &mut self.world, self.recovery_slot)?
-        {
-            self.timeout_start_slot = slot;
-        }
-        if slot >= self.timeout_start_slot + RECOVERY_EPOCHS * SLOTS_PER_EPOCH {
+        if slot >= self.recovery_slot + RECOVERY_EPOCHS * SLOTS_PER_EPOCH {
             result.with_context(|| {
                 format!("no recovery in {RECOVERY_EPOCHS} epochs after the last fault")
             })?;

@@ -1,5 +1,7 @@
 //! Fixed seeds of each family. A test also fails if its faults did not happen.
 
+use std::time::Duration;
+
 use cassowary_links::AccessLink;
 
 use super::builder::LARGE_PAYLOAD_SLOT_COUNT;
@@ -102,6 +104,62 @@ fn follower_with_one_peer_keeps_up_with_payloads_that_nearly_fill_its_downlink()
 #[test]
 fn follower_with_several_peers_keeps_up_with_payloads_that_nearly_fill_its_downlink() {
     (0..4).for_each(|seed| assert_eq!(run_slow_follower(6, seed), None, "seed {seed}"));
+}
+
+/// Returns how long host 0, which has a quarter of the stake, takes from a reboot to its answer. The three validators'
+/// hosts have eight further peers without keys. With `is_outage`, the other two reboot as well.
+fn measure_answer_delay(is_flooded: bool, is_outage: bool, seed: u64) -> Duration {
+    let keyless_role = if is_flooded { Role::Byzantine } else { Role::Validator };
+    let validators = [0..32, 32..80, 80..128].map(|indices| Role::Validator(indices.collect()));
+    let crash = Crash { is_power_loss: true, downtime: SLOT_DURATION, ..Crash::EXIT };
+    let crash_time = 3 * SLOT_DURATION + SLOT_DURATION * (seed % 8) as u32 / 8;
+    let hosts = 0..if is_outage { 3 } else { 1 };
+    let scenario = Scenario {
+        fixture: FixtureKind::GenesisV2,
+        roles: validators.into_iter().chain(vec![keyless_role(Vec::new()); 8]).collect(),
+        boot_node_count: 2,
+        target_peer_count: 12,
+        payload_retention: None,
+        has_builder: false,
+        may_leave_assumptions: false,
+        has_file_backups: false,
+        has_timely_blocks: false,
+        lost_hosts: HostSet::default(),
+        faults: hosts.map(|host| (crash_time, Fault::Crash(host, crash))).collect(),
+        fault_slot_count: 10,
+    };
+    let report = Simulation::new(&scenario, seed).unwrap().run_to_end();
+    assert_eq!(report.violation, None, "seed {seed}");
+    assert_eq!(report.counters.get_count("flooded_nonces") > 0, is_flooded);
+    Duration::from_millis(report.counters.get_count("max_catch_up_ms"))
+}
+
+#[test]
+fn flood_of_nonces_without_keys_delays_no_start_by_over_a_slot() {
+    for (is_outage, seed) in [(false, 7), (true, 3)] {
+        let [expected, flooded] = [false, true].map(|it| measure_answer_delay(it, is_outage, seed));
+        assert!(
+            expected > SLOT_DURATION / 4 && flooded <= expected + SLOT_DURATION,
+            "{flooded:?}, {expected:?}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "prints a table"]
+fn print_delays_of_a_flood_of_nonces() {
+    for (is_outage, seed) in
+        [false, true].into_iter().flat_map(|it| (0..8).map(move |seed| (it, seed)))
+    {
+        let delays = [false, true].map(|it| measure_answer_delay(it, is_outage, seed));
+        println!("is_outage {is_outage}, seed {seed}: {delays:.2?}");
+    }
+}
+
+#[test]
+fn promises_hold_with_nonces_and_under_a_replay() {
+    check_seeds(Family::Nonce, [2, 5, 9], "slow_clocks power_losses");
+    check_seeds(Family::Replay, [0], "replayed_messages flooded_nonces checked_restores");
 }
 
 #[test]
@@ -261,7 +319,6 @@ fn promises_hold_when_a_recent_backup_hides_a_heal() {
 fn promises_hold_without_excuses_after_restores_from_copied_files() {
     let counters =
         check_seeds(Family::FileRestore, 0..4, "partitions old_keys_directories slow_clocks");
-    // The operator's consent excuses conflicting signatures in any family.
     assert_eq!(counters.get_count("runs_ended_outside_assumptions"), 0);
 }
 

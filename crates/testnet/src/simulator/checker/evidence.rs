@@ -78,10 +78,8 @@ fn spread_signatures(signers: &mut [Option<Signer>], network: &Network) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartKind {
     Ordinary,
-    /// The marker records an answer in one of the last four slots.
+    /// The marker matches, and records an answer in one of the last four slots.
     Quick,
-    /// Old signatures look new.
-    SlowClock,
 }
 
 /// The time from a host's start to its first report.
@@ -140,14 +138,9 @@ impl EvidenceModel {
         (self.progress[host], self.waits[host]) = (None, None);
     }
 
-    /// Signatures from before the start count as evidence once the clock is set back.
-    pub fn record_slow_clock(&mut self, host: HostIndex) {
-        self.waits[host].iter_mut().for_each(|wait| wait.kind = StartKind::SlowClock);
-    }
-
     /// The wait of `host` has begun again, early enough to be a quick restart.
     pub fn record_quick_restart(&mut self, host: HostIndex) {
-        if let Some(wait) = self.waits[host].as_mut().filter(|it| it.kind == StartKind::Ordinary) {
+        if let Some(wait) = &mut self.waits[host] {
             wait.kind = StartKind::Quick;
         }
     }
@@ -212,13 +205,14 @@ impl EvidenceModel {
         self.record_links(network);
     }
 
-    /// Ends the wait of `host`, if it has one. Returns its kind, and the progress that the host must have learned
-    /// of. Fails if it has not reached over half of the stake in `state`.
+    /// Ends the wait of `host`, if it has one. Returns the progress that the host must have learned
+    /// of. With `needs_majority`, fails if it has not reached over half of the stake in `state`.
     pub fn finish_wait(
         &mut self,
         host: HostIndex,
         state: &BeaconState,
-    ) -> Result<Option<(StartKind, Progress)>> {
+        needs_majority: bool,
+    ) -> Result<Option<Progress>> {
         let Some(mut wait) = self.waits[host].take() else { return Ok(None) };
         let attached_signers = self.attached_hosts.iter_hosts().filter_map(|it| wait.signers[it]);
         let shared_signer = attached_signers.reduce(|left, right| Signer {
@@ -239,11 +233,11 @@ impl EvidenceModel {
         let signers: Vec<_> = signers.collect();
         let stake: Gwei = signers.iter().map(|(.., stake)| stake).sum();
         ensure!(
-            wait.kind != StartKind::Ordinary || 2 * stake > total_stake,
+            wait.kind == StartKind::Quick || !needs_majority || 2 * stake > total_stake,
             "P6: reported although only {stake} of {total_stake} Gwei could have signed to it"
         );
         // What the host must recover even without a majority or a peer.
-        let own_value = if wait.kind == StartKind::SlowClock { 0 } else { u64::MAX };
+        let own_value = if needs_majority { u64::MAX } else { 0 };
         let progress = Progress::from_fields(|get_field| {
             let mut signers = signers.clone();
             signers.sort_by_key(|(_, progress, _)| get_field(progress));
@@ -257,6 +251,6 @@ impl EvidenceModel {
             let peer_values = wait.peer_windows[0].iter().flatten().map(get_field);
             peer_values.fold(majority_value.min(own_value), u64::max)
         });
-        Ok(Some((wait.kind, progress)))
+        Ok(Some(progress))
     }
 }

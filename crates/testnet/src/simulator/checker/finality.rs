@@ -83,6 +83,12 @@ impl FinalityChecker {
         Ok(())
     }
 
+    /// Returns whether `held` is at least all that `host` has reported.
+    pub fn covers_reports(&self, host: HostIndex, held: Progress) -> bool {
+        self.reported_epochs[host] <= held.finalized_epoch
+            && self.light_client_slots[host] <= held.light_client_slot
+    }
+
     /// Requires no more than `known` of `host`. Returns whether it has reported a later epoch.
     pub fn limit_reports(&mut self, host: HostIndex, known: Progress) -> bool {
         let (epoch, slot) = (self.reported_epochs[host], self.light_client_slots[host]);

@@ -44,6 +44,8 @@ struct StartRecord {
     is_blank: bool,
     /// Whether the host had no validator key and no record.
     is_new: bool,
+    /// Whether its clock has been slow, or before genesis, since `time`.
+    has_slow_clock: bool,
 }
 
 pub struct Checker {
@@ -94,14 +96,17 @@ impl Checker {
     /// Call it when `host` starts, or resumes after a long pause.
     pub fn record_start(&mut self, host: HostIndex, clock: Timestamp, network: &Network) {
         let (now, config) = (network.now, &self.ledger.config);
-        self.evidence.record_start(
-            host,
-            self.restarts.classify_start(host, clock, now, config),
-            network,
-        );
+        let kind = self.restarts.classify_start(host, clock.max(now), config);
+        self.evidence.record_start(host, kind, network);
+        let has_slow_clock = clock < now.max(config.get_slot_start(0));
         let clock_slot = config.get_slot_at(clock);
-        self.starts[host] =
-            StartRecord { time: now, clock_slot, is_blank: false, ..self.starts[host] };
+        self.starts[host] = StartRecord {
+            time: now,
+            clock_slot,
+            is_blank: false,
+            has_slow_clock,
+            ..self.starts[host]
+        };
         let peers =
             self.convergence.iter_undisturbed(&self.snapshots).filter(|peer| peer.0 != host);
         self.restarts.record_start(
@@ -111,9 +116,13 @@ impl Checker {
         );
     }
 
+    pub fn record_slow_clock(&mut self, host: HostIndex) {
+        self.starts[host].has_slow_clock = true;
+    }
+
     /// A waiting node whose clock is corrected may continue like one that starts at `now`.
     pub fn record_clock_correction(&mut self, host: HostIndex, now: Timestamp) {
-        if self.restarts.classify_start(host, now, now, &self.ledger.config) == StartKind::Quick {
+        if self.restarts.classify_start(host, now, &self.ledger.config) == StartKind::Quick {
             self.evidence.record_quick_restart(host);
         }
     }
@@ -226,21 +235,16 @@ impl Checker {
         Ok(())
     }
 
-    /// The operator has accepted the directory of `host`, and takes the risk of all that its chain lacks.
-    pub fn record_consent(&mut self, host: HostIndex, now: Timestamp) {
+    /// Returns whether the chain of `host` justifies every source that it has signed, and has its reported finality.
+    pub fn holds_own_history(&self, host: HostIndex) -> bool {
         let held = self.evidence.get_progress(host);
-        self.finality.limit_reports(host, held);
-        self.signatures.activities[host].add_loss(Loss {
-            times: Timestamp::ZERO..now,
-            justified_epoch: held.justified_epoch,
-            known_slot: Slot::MAX,
-            last_slot: 0,
-        });
+        self.finality.covers_reports(host, held)
+            && self.signatures.activities[host].find_highest_source_epoch() <= held.justified_epoch
     }
 
     /// At the answer after a start, excuses what the promises exclude, and returns the head slot that `host` owes
     /// at most. A restore loses nothing unless a reboot has removed the marker. Even then the fence keeps every
-    /// report, except on a slow clock and for a node that equals a new one.
+    /// report, except for a node that equals a new one, and on a slow clock under version 1.
     fn finish_wait(
         &mut self,
         host: HostIndex,
@@ -248,16 +252,20 @@ impl Checker {
         clock: Timestamp,
         network: &mut Network,
     ) -> Result<Option<Slot>> {
-        let Some((kind, known)) = self.evidence.finish_wait(host, &snapshot.finalized.state)?
-        else {
+        let (start, config) = (self.starts[host], &self.ledger.config);
+        // Nothing tells such a node from one of a new network.
+        let looks_new = start.is_blank && clock < config.get_slot_start(0);
+        // A new node takes stored votes for its answer, and on a slow clock old ones look new.
+        let needs_majority = !(looks_new || (start.is_new && start.has_slow_clock));
+        let state = &snapshot.finalized.state;
+        let Some(known) = self.evidence.finish_wait(host, state, needs_majority)? else {
             return Ok(None);
         };
         let Some(restore) = self.restarts.take_restore(host) else { return Ok(Some(Slot::MAX)) };
-        let start = self.starts[host];
         let may_excuse = restore.is_rebooted && self.may_leave_assumptions;
-        let lacks_fence = may_excuse && (kind == StartKind::SlowClock || start.is_new);
-        // Nothing tells such a node from one of a new network.
-        let looks_new = start.is_blank && clock < self.ledger.config.get_slot_start(0);
+        let has_nonce = snapshot.head_state.get_rules().has_ledger() && !looks_new;
+        let is_clock_unproven = start.has_slow_clock && !has_nonce;
+        let lacks_fence = may_excuse && (is_clock_unproven || start.is_new);
         let known = if looks_new { Progress::default() } else { known };
         // The host is also held to whatever it has recovered beyond `known`.
         let held = known.max_fields(Progress::from_snapshot(snapshot));
@@ -272,7 +280,7 @@ impl Checker {
         network.counters.add("excused_finality_losses", is_finality_lost.into());
         network.counters.add("traceless_restores", (may_excuse && restore.is_snapshot).into());
         network.counters.increment(match is_finality_lost || is_signature_lost {
-            true if kind == StartKind::SlowClock => "excused_restores_on_slow_clocks",
+            true if is_clock_unproven => "excused_restores_on_slow_clocks",
             true => "excused_restores_beside_stale_majorities",
             false => "checked_restores",
         });

@@ -110,18 +110,22 @@ impl RestartChecker {
         self.hosts[host].backup_loss_time = self.hosts[host].loss_time.unwrap_or(now);
     }
 
+    /// Call it when a restore has changed the contents of the keys directory, which its markers then contradict.
+    pub fn record_rollback(&mut self, host: HostIndex) {
+        self.hosts[host].answer_time = None;
+    }
+
+    /// `time` is the later of the host's clock and the true time.
     pub fn classify_start(
         &self,
         host: HostIndex,
-        clock: Timestamp,
-        now: Timestamp,
+        time: Timestamp,
         config: &NetworkConfig,
     ) -> StartKind {
         let get_age =
-            |time| config.get_slot_at(clock.max(now)).saturating_sub(config.get_slot_at(time));
+            |answer_time| config.get_slot_at(time).saturating_sub(config.get_slot_at(answer_time));
         match self.hosts[host].answer_time.filter(|_| !self.hosts[host].is_copied) {
-            _ if clock < now.max(config.get_slot_start(0)) => StartKind::SlowClock,
-            Some(time) if get_age(time) < QUICK_RESTART_SLOTS => StartKind::Quick,
+            Some(answer_time) if get_age(answer_time) < QUICK_RESTART_SLOTS => StartKind::Quick,
             _ => StartKind::Ordinary,
         }
     }

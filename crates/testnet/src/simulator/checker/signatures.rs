@@ -92,6 +92,10 @@ impl Activity {
         is_hiding
     }
 
+    pub fn find_highest_source_epoch(&self) -> Epoch {
+        self.publications.iter().map(|it| it.source_epoch).max().unwrap_or(0)
+    }
+
     /// Returns whether the host can take a signature of its own for `slot` for another node's.
     pub fn has_lost_future_signature(&self, slot: Slot) -> bool {
         // A sync vote is not recorded, and can be the only signature of its slot.

@@ -41,6 +41,24 @@ const LEDGER_FAULTS: [Family; 12] = {
     ]
 };
 
+/// The families whose faults the seeds of `Family::Nonce` cycle through.
+const RESTART_FAULTS: [Family; 11] = {
+    use Family::*;
+    [
+        SiteRestore,
+        StalePeers,
+        ClockRestore,
+        QuickRestart,
+        LostRecords,
+        Blackout,
+        MixedRestore,
+        RecentBackup,
+        FileRestore,
+        PowerLoss,
+        MovedKeys,
+    ]
+};
+
 const fn convert_slots(slot_count: Slot) -> Duration {
     SLOT_DURATION.saturating_mul(slot_count as u32)
 }
@@ -60,10 +78,15 @@ pub fn generate_scenario(family: Family, seed: u64) -> Scenario {
             let cycle = seed as usize / LEDGER_FAULTS.len();
             Some([FixtureKind::Upgrading, FixtureKind::Staking][cycle % 2])
         }
+        Family::Nonce | Family::Replay => Some(FixtureKind::ShortV2),
         _ => None,
     };
     let is_late = family == Family::LateSchedule;
-    let family = fixture.map_or(family, |_| LEDGER_FAULTS[seed as usize % LEDGER_FAULTS.len()]);
+    let family = match family {
+        Family::Nonce => RESTART_FAULTS[seed as usize % RESTART_FAULTS.len()],
+        Family::Replay => family,
+        _ => fixture.map_or(family, |_| LEDGER_FAULTS[seed as usize % LEDGER_FAULTS.len()]),
+    };
     let mut generator = Generator::new(family, fixture, seed);
     generator.add_faults(family);
     if is_late {
@@ -77,7 +100,7 @@ impl Generator {
     fn new(family: Family, ledger_fixture: Option<FixtureKind>, seed: u64) -> Self {
         let mut random = Random::seed_from_u64(seed ^ (family as u64) << 56);
         if family.has_uneven_hosts() {
-            return Self::with_uneven_hosts(family, random);
+            return Self::with_uneven_hosts(family, ledger_fixture.is_some(), random);
         }
         let fixture = match (family, random.random_range(0..8)) {
             (Family::Balancing | Family::ExAnte | Family::Flapping, _) => FixtureKind::Wide,
@@ -199,7 +222,12 @@ impl Generator {
                 self.add_hostile_builder();
             }
             Family::Mixed => self.add_mixed_faults(),
-            Family::Baseline | Family::Upgrade | Family::Staking | Family::LateSchedule => {}
+            Family::Baseline
+            | Family::Nonce
+            | Family::Upgrade
+            | Family::Staking
+            | Family::LateSchedule => {}
+            Family::Replay => self.add_replay(),
             Family::Publishing => self.add_publishers(),
             Family::Signer => self.add_signer_faults(),
             Family::SignerFailover => self.add_signer_failovers(),

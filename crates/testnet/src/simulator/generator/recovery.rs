@@ -45,8 +45,14 @@ fn draw_roles(
 
 impl Generator {
     /// Any host can be the only boot node, have no validator or lose its directories.
-    pub(super) fn with_uneven_hosts(family: Family, mut random: Random) -> Self {
+    pub(super) fn with_uneven_hosts(
+        family: Family,
+        is_version_2: bool,
+        mut random: Random,
+    ) -> Self {
         let fixture = match random.random_range(0..12) {
+            0 | 1 if is_version_2 => FixtureKind::GenesisV2,
+            _ if is_version_2 => FixtureKind::ShortV2,
             0 | 1 => FixtureKind::Genesis,
             2 => FixtureKind::Long,
             3 if Family::ROTATION.contains(&family) => FixtureKind::Uneven,
@@ -62,7 +68,8 @@ impl Generator {
             }
             _ => 0,
         };
-        let roles = draw_roles(validator_count, keyless_count, byzantine_count, &mut random);
+        let mut roles = draw_roles(validator_count, keyless_count, byzantine_count, &mut random);
+        roles.extend((family == Family::Replay).then(|| Role::Byzantine(Vec::new())));
         let fault_epoch_count = match family {
             Family::LongOutage => 4500,
             Family::LongAbsence => 275,
@@ -75,7 +82,10 @@ impl Generator {
             boot_node_count: random.random_range(1..=2),
             target_peer_count: if is_sparse { 3 } else { 12 },
             payload_retention: Some(if random.random_ratio(1, 4) { 32 } else { 8192 }),
-            may_leave_assumptions: !matches!(family, Family::FileRestore | Family::MovedKeys),
+            may_leave_assumptions: !matches!(
+                family,
+                Family::FileRestore | Family::MovedKeys | Family::Replay
+            ),
             has_file_backups: family == Family::FileRestore,
             has_builder: random.random_ratio(1, 4),
             has_timely_blocks: false,
@@ -233,6 +243,32 @@ impl Generator {
     pub(super) fn add_wrong_clock_restore(&mut self) {
         let hosts = self.draw_group(50);
         self.add_restore_with_clocks(hosts, hosts);
+    }
+
+    /// Hosts return to the time of their backup, with their clocks. Their only other peer replays what followed it.
+    pub(super) fn add_replay(&mut self) {
+        let (victims, host) = (self.draw_group(30), self.validator_host_count);
+        let (side, crash_time) = (victims.with_host(host), self.draw_crash_time());
+        let max_age = convert_slots(self.draw_item(&[4, 16, 30]));
+        let duration = self.draw_time(SLOT_DURATION, max_age).min(crash_time);
+        let interval =
+            (crash_time, self.get_end_time().min(crash_time + duration + convert_slots(4)));
+        self.add_backups(crash_time - duration, side);
+        self.scenario
+            .faults
+            .push((crash_time - duration, Fault::Replay { host, duration, victims }));
+        self.add_interval(interval, self.create_partition(side), Fault::Partition(Vec::new()));
+        for host in side.iter_hosts() {
+            let (data, keys) = (Directory::Old, Directory::Old);
+            let crash = Crash { data, keys, ..self.draw_restart(Duration::ZERO) };
+            self.scenario.faults.push((crash_time, Fault::Crash(host, crash)));
+            let offset_ms = -(duration.as_millis() as i64);
+            self.add_interval(
+                interval,
+                Fault::Clock { host, offset_ms },
+                Fault::Clock { host, offset_ms: 0 },
+            );
+        }
     }
 
     /// Some or all hosts are down for a few slots. `restored_hosts` may return with a recent backup.

@@ -68,7 +68,8 @@ pub fn handle_tick(slot: Slot, tick: u32, hosts: &mut [Host], world: &mut World)
     let World { fixture, scenario, network, checker } = world;
     let rules =
         fixture.config.schedule.advance_rules(*fixture.genesis.state.get_rules(), get_epoch(slot));
-    if tick != SUBMISSION_TICK || !rules.has_ledger() || !network.draw_percent(SUBMISSION_PERCENT) {
+    let has_users = scenario.fixture.has_upgrade() && rules.has_ledger();
+    if tick != SUBMISSION_TICK || !has_users || !network.draw_percent(SUBMISSION_PERCENT) {
         return Ok(());
     }
     let honest_hosts = hosts.iter_mut().filter(|host| scenario.roles[host.index].is_honest());
@@ -89,7 +90,7 @@ pub fn handle_tick(slot: Slot, tick: u32, hosts: &mut [Host], world: &mut World)
 /// Checks each block of the run, on every branch. Under version 2, the chain must have included an
 /// operation since `recovery_slot`.
 pub fn check_blocks(recovery_slot: Slot, world: &mut World) -> Result<()> {
-    let World { fixture, network, checker, .. } = world;
+    let World { fixture, scenario, network, checker } = world;
     let (mut ledger_checker, mut has_recent_operation) = (LedgerChecker::default(), false);
     let last_slot = fixture.config.get_slot_at(network.now);
     for known in
@@ -107,7 +108,7 @@ pub fn check_blocks(recovery_slot: Slot, world: &mut World) -> Result<()> {
     }
     let state = &checker.ledger.get_block(checker.finality.get_highest().root)?.state;
     ensure!(
-        has_recent_operation || !state.get_rules().has_ledger(),
+        has_recent_operation || !(scenario.fixture.has_upgrade() && state.get_rules().has_ledger()),
         "no operation was included after the last fault"
     );
     Ok(())
