@@ -8,7 +8,7 @@ mod gossip_events;
 mod head_loop;
 pub mod history;
 mod join;
-mod key_cache;
+mod key_hints;
 mod keymanager;
 mod keys_directory;
 mod memory;

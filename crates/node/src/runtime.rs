@@ -26,7 +26,7 @@ use tokio::sync::mpsc;
 use crate::head_loop::{HeadChannels, HeadLoop};
 use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores, LocalStake};
 use crate::join::Join;
-use crate::key_cache::start_caching_keys;
+use crate::key_hints::start_key_hints;
 use crate::keymanager::start_keymanager;
 use crate::keys_directory::open_keys_directory;
 use crate::memory::start_memory_budget;
@@ -301,7 +301,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         }
         let head_state = &node.get_chain().get_snapshot().head_state;
         start_memory_budget(head_state.get_validator_count());
-        start_caching_keys(head_state, config.get_slot_at(clock()), config.signature_scheme)?;
+        start_key_hints(&options, head_state.clone(), chain_status.clone())?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }

@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let sets: Vec<_> = (0..SET_COUNT.min(validator_count)).map(create_set).collect();
 
         let start_time = Instant::now();
-        black_box(scheme.aggregate_keys(&keys));
+        black_box(scheme.aggregate_keys(registry.iter_validator_keys(0..keys.len() as u32)));
         println!("  first use of every key: {:?}", start_time.elapsed());
         measure("sign", 8, || {
             (0..8).all(|index| create_set(index).signature == sets[index].signature)
@@ -68,7 +68,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut offset = 0;
         measure("sum a committee's keys, per key", validator_count / 32, || {
             offset += 1;
-            black_box(scheme.aggregate_keys(keys.iter().skip(offset).step_by(32))).is_some()
+            let indices = (offset..keys.len() as u32).step_by(32);
+            black_box(scheme.aggregate_keys(registry.iter_validator_keys(indices))).is_some()
         });
 
         for _ in 0..2 {

@@ -8,10 +8,11 @@ use cassowary_types::{PublicKey, Root};
 use hashbrown::HashTable;
 
 use crate::hashed::Hashed;
+use crate::key_hints::ChunkHints;
 use crate::layout::{KEY_BYTES, ListLayout, compute_keys_root};
 
 /// An append copies and rehashes this many keys at most.
-const CHUNK_KEYS: usize = 256;
+pub(crate) const CHUNK_KEYS: usize = 256;
 const CHUNK_HEIGHT: usize = CHUNK_KEYS.ilog2() as usize;
 /// The keys of a full piece of a state.
 const GROUP_KEYS: usize = 8192;
@@ -33,6 +34,8 @@ struct Group {
 pub struct KeyList {
     length: usize,
     chunks: Vec<Hashed<[PublicKey; CHUNK_KEYS]>>,
+    /// One for each chunk, and replaced whenever its keys change.
+    pub(crate) hints: Vec<Arc<OnceLock<ChunkHints>>>,
     /// One for each full group.
     groups: Vec<Arc<Group>>,
 }
@@ -101,7 +104,7 @@ impl KeyList {
         offsets
     }
 
-    fn get_chunk(&self, index: usize) -> &[PublicKey] {
+    pub(crate) fn get_chunk(&self, index: usize) -> &[PublicKey] {
         &self.chunks[index][..CHUNK_KEYS.min(self.length - index * CHUNK_KEYS)]
     }
 
@@ -114,6 +117,7 @@ impl KeyList {
         let mut prefix = Self {
             length: full_length,
             chunks: self.chunks[..length / CHUNK_KEYS].to_vec(),
+            hints: self.hints[..length / CHUNK_KEYS].to_vec(),
             groups: self.groups[..length / GROUP_KEYS].to_vec(),
         };
         prefix.extend((full_length..length).map(|index| self[index]));
@@ -128,6 +132,7 @@ impl KeyList {
         let pairs = self.chunks.iter().zip(other.map_or(&[][..], |other| &other.chunks));
         let shared_count = pairs.filter(|(own, other)| own.is_shared_with(other)).count();
         size_of_val(self.chunks.as_slice())
+            + size_of_val(self.hints.as_slice())
             + (self.chunks.len() - shared_count) * CHUNK_KEYS * KEY_BYTES
     }
 
@@ -179,6 +184,8 @@ impl Extend<PublicKey> for KeyList {
             if self.length.is_multiple_of(CHUNK_KEYS) {
                 self.chunks.push(Hashed::new([PublicKey::default(); CHUNK_KEYS]));
             }
+            self.hints.truncate(self.length / CHUNK_KEYS);
+            self.hints.push(Arc::default());
             let chunk = self.chunks[self.length / CHUNK_KEYS].make_mut();
             for (item, key) in chunk[self.length % CHUNK_KEYS..].iter_mut().zip(&mut keys) {
                 *item = key;

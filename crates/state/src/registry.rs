@@ -11,7 +11,7 @@ use crate::gather::gather_keys;
 use crate::layout::{BUILDER_KEYS, VALIDATOR_KEYS, get_registry_layouts};
 use crate::shuffling::ShufflingCache;
 use crate::transition::SignatureCache;
-use crate::{GenesisError, KeyList, MAX_LIST_LENGTH};
+use crate::{GenesisError, KeyList, MAX_LIST_LENGTH, RegisteredKey};
 
 /// The validator and builder keys of a state. A key gets its index only after finality, so of any two
 /// registries of a network, one is a prefix of the other. They share their chunks and caches.
@@ -150,8 +150,10 @@ impl Registry {
     pub fn iter_validator_keys<'a>(
         &'a self,
         indices: impl Iterator<Item = ValidatorIndex> + 'a,
-    ) -> impl Iterator<Item = &'a PublicKey> {
-        gather_keys(&self.validators, indices, |key| key.0[0] ^ key.0[47])
+    ) -> impl Iterator<Item = RegisteredKey<'a>> {
+        let list = &self.validators;
+        gather_keys(list, indices, |key| key.0[0] ^ key.0[47])
+            .map(move |index| RegisteredKey { list, index })
     }
 
     /// Returns the builder's key, or the proposer's for a self-built bid.

@@ -14,6 +14,9 @@ pub const NETWORK_FORMAT_VERSION: u32 = 1;
 pub const NETWORK_FILE: &str = "network.toml";
 /// The anchor file of genesis, which is looked up beside the network file.
 pub const GENESIS_FILE: &str = "genesis.ssz";
+/// The `KeyHint` of each validator, in the order of their indices. It is optional, beside the genesis
+/// file and in a data directory.
+pub const KEY_HINTS_FILE: &str = "key-hints.bin";
 const SLOT_DURATION_RANGE_MS: std::ops::RangeInclusive<u64> = 50..=3_600_000;
 
 /// Time since the Unix epoch. State machines receive it as an argument and read no clock.

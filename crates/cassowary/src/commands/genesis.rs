@@ -10,8 +10,8 @@ use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisLedger, GenesisParameters, KeyCounts, create_genesis};
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably, sync_parent_directory};
 use cassowary_types::{
-    Allocation, GENESIS_FILE, Gwei, MAX_ALLOCATION_COUNT, NETWORK_FILE, NetworkConfig, Parameters,
-    SignatureScheme, read_system_time,
+    Allocation, GENESIS_FILE, Gwei, KEY_HINTS_FILE, MAX_ALLOCATION_COUNT, NETWORK_FILE,
+    NetworkConfig, Parameters, SignatureScheme, read_system_time,
 };
 
 use super::upgrade::RuleArguments;
@@ -209,6 +209,7 @@ fn write_network(
     }
     public_keys.save(&output_directory.join(PUBLIC_KEYS_FILE))?;
     anchor.save(&output_directory.join(GENESIS_FILE))?;
+    anchor.state.save_key_hints(&output_directory.join(KEY_HINTS_FILE), config.signature_scheme)?;
     let network_path = output_directory.join(NETWORK_FILE);
     config.save(&network_path)?;
     Ok(sync_parent_directory(&network_path)?)

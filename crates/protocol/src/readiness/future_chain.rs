@@ -99,11 +99,10 @@ fn has_sync_majority(block: &SignedBeaconBlock) -> bool {
 
 fn has_valid_sync_aggregate(chain: &Chain, block: &SignedBeaconBlock) -> bool {
     let (config, aggregate) = (chain.get_config(), &block.message.body.sync_aggregate);
-    let keys = chain.get_registry().get_validator_keys();
     chain.get_head_state().get_sync_committee_indices(block.message.slot).is_ok_and(|members| {
         let seats = iter_set_bits(aggregate.sync_committee_bits.as_slice());
         config.signature_scheme.fast_aggregate_verify(
-            seats.map(|seat| &keys[members[seat] as usize]),
+            chain.get_registry().iter_validator_keys(seats.map(|seat| members[seat])),
             config.get_signing_root(Domain::SyncCommittee, block.message.parent_root),
             &aggregate.sync_committee_signature,
         )

@@ -72,9 +72,9 @@ impl VoteVerifier {
             let result = self.results.get(&claim).copied();
             return result.unwrap_or_else(|| is_signed_by(chain, members, signing_root, aggregate));
         };
-        let (keys, index) = (chain.get_registry().get_validator_keys(), indices.len());
+        let index = indices.len();
         indices.entry(claim).or_insert_with(|| {
-            let signer_keys = signers().map(|signer| &keys[signer as usize]);
+            let signer_keys = chain.get_registry().iter_validator_keys(signers());
             batch.add(signer_keys, signing_root, &aggregate.signature);
             index
         });

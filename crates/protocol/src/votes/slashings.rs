@@ -75,7 +75,8 @@ impl Slashing for AttesterSlashing {
         let is_signed = |vote: &IndexedAttestation| {
             let indices = &vote.attesting_indices;
             let root = config.get_vote_signing_root(&vote.data);
-            let signer_keys = indices.iter().map(|index| &keys[*index as usize]);
+            let signers = indices.iter().map(|index| *index as u32);
+            let signer_keys = chain.get_registry().iter_validator_keys(signers);
             indices.is_sorted_by(|left, right| left < right)
                 && indices.last().is_some_and(|index| *index < keys.len() as u64)
                 && config.signature_scheme.fast_aggregate_verify(signer_keys, root, &vote.signature)

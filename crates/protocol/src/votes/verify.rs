@@ -34,8 +34,8 @@ pub fn is_signed_by(
     signing_root: Root,
     aggregate: &Aggregate,
 ) -> bool {
-    let keys = chain.get_registry().get_validator_keys();
-    let signer_keys = aggregate.signers.iter().map(|position| &keys[members[position] as usize]);
+    let signers = aggregate.signers.iter().map(|position| members[position]);
+    let signer_keys = chain.get_registry().iter_validator_keys(signers);
     let scheme = chain.get_config().signature_scheme;
     fits_members(aggregate, members)
         && scheme.fast_aggregate_verify(signer_keys, signing_root, &aggregate.signature)

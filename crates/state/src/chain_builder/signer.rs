@@ -43,6 +43,7 @@ impl ChainBuilder {
         indices: impl Iterator<Item = ValidatorIndex> + 'a,
     ) -> impl Iterator<Item = &'a SecretKey> {
         gather_keys(&*self.secret_keys, indices, |key| key.0[0] ^ key.0[31])
+            .map(|index| &self.secret_keys[index])
     }
 
     /// Signs `data` for the committee positions in `bits`. Under the stand-in scheme, a majority

@@ -90,10 +90,11 @@ impl BeaconState {
         let validator_keys = self.registry.get_validator_keys();
         let is_registered = last_index < validator_keys.len() as u64;
         require(is_registered, OperationError::UnknownIndex(last_index))?;
-        let keys = indices.iter().map(|index| &validator_keys[*index as usize]);
+        let signers = indices.iter().map(|index| *index as ValidatorIndex);
         let compute_root = || attestation.data.tree_hash_root();
         let (epoch, verifier) = self.select_evidence_epoch(attestation.data.target.epoch, verifier);
-        verifier.verify(keys, Domain::Attester(epoch), compute_root, &attestation.signature)
+        let (domain, signature) = (Domain::Attester(epoch), &attestation.signature);
+        verifier.verify_validators(&self.registry, signers, domain, compute_root, signature)
     }
 
     pub(super) fn process_proposer_slashing(

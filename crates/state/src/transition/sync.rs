@@ -29,8 +29,9 @@ impl BeaconState {
         let is_valid = if seat_count == 0 {
             *signature == verifier.config.signature_scheme.get_empty_signature()
         } else {
-            let keys = seats.clone().map(|seat| &self.fields.current_sync_committee.pubkeys[seat]);
-            verifier.verify(keys, Domain::SyncCommittee, || parent_root, signature).is_ok()
+            let indices = seats.clone().map(|seat| self.fields.current_sync_indices[seat]);
+            let (registry, domain) = (&self.registry, Domain::SyncCommittee);
+            verifier.verify_validators(registry, indices, domain, || parent_root, signature).is_ok()
         };
         if !is_valid {
             return Err(BlockError::InvalidSignature("sync_committee_signature"));

@@ -67,9 +67,9 @@ pub struct Verifier<'a> {
 
 impl Verifier<'_> {
     /// Checks that all of `keys` signed the object whose root `compute_root` returns.
-    pub fn verify<'k>(
+    pub fn verify(
         self,
-        keys: impl IntoIterator<Item = &'k PublicKey>,
+        keys: impl IntoIterator<Item: SignerKey>,
         domain: Domain,
         compute_root: impl FnOnce() -> Root,
         signature: &Signature,
@@ -83,7 +83,7 @@ impl Verifier<'_> {
                 signature,
             ),
             SignatureCheck::Deferred(signatures) => {
-                let signers = Signers::Keys(keys.into_iter().copied().collect());
+                let signers = Signers::Keys(keys.into_iter().map(|key| *key.get_key()).collect());
                 signatures.borrow_mut().0.push((signers, compute_message(), *signature));
                 true
             }

@@ -24,7 +24,8 @@ use cassowary_types::constants::{
     MAX_PAYLOAD_BYTES, MAX_PERIOD_COUNT, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD,
 };
 use cassowary_types::{
-    Checkpoint, GENESIS_FILE, NETWORK_FILE, NetworkConfig, SignatureScheme, Slot, Timestamp,
+    Checkpoint, GENESIS_FILE, KEY_HINTS_FILE, NETWORK_FILE, NetworkConfig, SignatureScheme, Slot,
+    Timestamp,
 };
 
 pub use self::ground_truth::{GroundTruth, SlotTruth};
@@ -195,6 +196,7 @@ fn write_history(
     config.schedule = config.schedule.with_first_archived_payload_slot(first_slot);
     config.save(&directory.join(NETWORK_FILE))?;
     builder.get_anchor().save(&directory.join(GENESIS_FILE))?;
+    builder.get_state().save_key_hints(&directory.join(KEY_HINTS_FILE), config.signature_scheme)?;
     let writer = writer::Writer::create(directory, options, &builder)?;
     let (sender, receiver) = std::sync::mpsc::sync_channel(writer::MAX_QUEUED_EVENT_COUNT);
     std::thread::scope(|scope| {
@@ -255,7 +257,7 @@ impl GeneratedHistory {
         output_directory: &Path,
     ) -> std::io::Result<PathBuf> {
         fs::create_dir_all(output_directory)?;
-        fs::copy(self.get_genesis_path(), output_directory.join(GENESIS_FILE))?;
+        self.copy_genesis_files(output_directory)?;
         let network_path = output_directory.join(NETWORK_FILE);
         config.save(&network_path)?;
         Ok(network_path)
@@ -311,10 +313,17 @@ impl GeneratedHistory {
         let output_directory = cache_directory.join(key);
         ensure!(!output_directory.exists(), "{} already exists", output_directory.display());
         self.copy_chain_directory(&output_directory.join(DATA_DIRECTORY))?;
-        for name in [GENESIS_FILE, CHECKPOINTS_FILE] {
+        self.copy_genesis_files(&output_directory)?;
+        fs::copy(self.directory.join(CHECKPOINTS_FILE), output_directory.join(CHECKPOINTS_FILE))?;
+        Ok(self.config.save(&output_directory.join(NETWORK_FILE))?)
+    }
+
+    fn copy_genesis_files(&self, output_directory: &Path) -> std::io::Result<()> {
+        let hints_name = self.directory.join(KEY_HINTS_FILE).exists().then_some(KEY_HINTS_FILE);
+        for name in hints_name.into_iter().chain([GENESIS_FILE]) {
             fs::copy(self.directory.join(name), output_directory.join(name))?;
         }
-        Ok(self.config.save(&output_directory.join(NETWORK_FILE))?)
+        Ok(())
     }
 
     fn copy_store(&self, name: &str, output_directory: &Path) -> std::io::Result<()> {

@@ -1,6 +1,6 @@
 //! Verification of many signatures at once.
 
-use super::{PublicKey, Signature, SignatureScheme, bls_batch};
+use super::{Signature, SignatureScheme, SignerKey, bls_batch};
 use crate::Root;
 
 /// Collects signatures and verifies them together.
@@ -25,9 +25,9 @@ impl SignatureBatch {
 
     /// Adds the claim that all of `keys` signed `message`. Returns false if the batch is already
     /// known to be invalid.
-    pub fn add<'a>(
+    pub fn add(
         &mut self,
-        keys: impl IntoIterator<Item = &'a PublicKey>,
+        keys: impl IntoIterator<Item: SignerKey>,
         message: Root,
         signature: &Signature,
     ) -> bool {

@@ -1,16 +1,12 @@
 //! BLS12-381 through `blst`, with keys in G1 and the proof-of-possession ciphersuite.
 
-use std::sync::LazyLock;
-
 use alloy_primitives::{U256, uint};
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::{MultiPoint, min_pk as curve};
-use hashbrown::HashTable;
-use parking_lot::RwLock;
 
-use super::{PublicKey, SecretKey, Signature};
+use super::key_hint::sum_keys;
+use super::{PublicKey, SecretKey, Signature, SignerKey};
 use crate::Root;
-use crate::constants::MAX_VALIDATOR_COUNT;
 use crate::hash::hash_parts;
 
 pub(super) const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -19,61 +15,6 @@ const GROUP_ORDER: U256 =
     uint!(0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001_U256);
 /// The first byte of the compressed point at infinity. The other bytes are zero.
 const INFINITY_PREFIX: [u8; 1] = [0xc0];
-const MAX_CACHED_KEY_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
-
-/// Keys and their points, by `get_key_tag`. Its contents affect only the cost of a call.
-static POINTS: LazyLock<RwLock<HashTable<CachedKey>>> = LazyLock::new(RwLock::default);
-/// Lookups whose cache misses overlap. Their entries fit the L1 cache.
-const LOOKUP_BATCH_SIZE: usize = 64;
-
-struct CachedKey {
-    key: PublicKey,
-    point: curve::PublicKey,
-}
-
-/// Returns the last bytes of a key, which are uniform. Only registered keys are cached, so peers
-/// cannot cause collisions.
-fn get_key_tag(key: &PublicKey) -> u64 {
-    u64::from_le_bytes(key.0.as_chunks().0[5])
-}
-
-fn find_point(points: &HashTable<CachedKey>, key: &PublicKey) -> Option<curve::PublicKey> {
-    points.find(get_key_tag(key), |entry| entry.key == *key).map(|entry| entry.point)
-}
-
-/// Returns the point of `key` if it is on the curve and not infinity. That costs a square root unless
-/// it is cached. The subgroup check would cost three more, and is part of `verify_possession`, which
-/// every registered key has passed.
-fn decompress_key(key: &PublicKey, should_cache: bool) -> Option<curve::PublicKey> {
-    if let Some(point) = find_point(&POINTS.read(), key) {
-        return Some(point);
-    }
-    let point = curve::PublicKey::uncompress(key.0.as_slice()).ok();
-    let point = point.filter(|point| *point != curve::PublicKey::default())?;
-    if should_cache {
-        let mut points = POINTS.write();
-        if points.len() >= MAX_CACHED_KEY_COUNT {
-            points.clear();
-        }
-        let entry = points.entry(get_key_tag(key), |it| it.key == *key, |it| get_key_tag(&it.key));
-        entry.insert(CachedKey { key: *key, point });
-    }
-    Some(point)
-}
-
-pub fn reserve_key_cache(key_count: usize) {
-    let mut points = POINTS.write();
-    let missing_count = key_count.min(MAX_CACHED_KEY_COUNT).saturating_sub(points.len());
-    points.reserve(missing_count, |entry| get_key_tag(&entry.key));
-}
-
-pub fn cache_key(key: &PublicKey) {
-    decompress_key(key, true);
-}
-
-pub fn is_key_cached(key: &PublicKey) -> bool {
-    find_point(&POINTS.read(), key).is_some()
-}
 
 /// Returns `None` unless `signature` is a point of the subgroup other than infinity, which is no
 /// valid key's signature.
@@ -92,39 +33,6 @@ fn sum_scalars<'a>(secret_keys: impl Iterator<Item = &'a SecretKey>) -> Option<c
     let scalars = secret_keys.map(|key| U256::from_be_bytes(key.0.0));
     let sum = scalars.fold(U256::ZERO, |sum, scalar| sum.add_mod(scalar, GROUP_ORDER));
     curve::SecretKey::from_bytes(&sum.to_be_bytes::<32>()).ok()
-}
-
-pub(super) fn sum_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Option<curve::PublicKey> {
-    let keys: Vec<_> = keys.collect();
-    // One or two keys can be aggregates that never recur. Longer lists hold only validators' keys.
-    let should_cache = keys.len() > 2;
-    let (mut points, mut uncached_keys) = (Vec::with_capacity(keys.len()), Vec::new());
-    let cached_points = POINTS.read();
-    for batch in keys.chunks(LOOKUP_BATCH_SIZE) {
-        // Loops that only load keep many cache misses in flight.
-        let entries = batch.iter().filter_map(|key| cached_points.find(get_key_tag(key), |_| true));
-        let words = Vec::from_iter(entries).into_iter().map(|CachedKey { key, point }| {
-            let point: &blst::blst_p1_affine = point.into();
-            get_key_tag(key) ^ u64::from(key.0[0]) ^ point.x.l[0] ^ point.y.l[0]
-        });
-        std::hint::black_box(words.fold(0, u64::wrapping_add));
-        for key in batch {
-            match find_point(&cached_points, key) {
-                Some(point) => points.push(point),
-                None => uncached_keys.push(key),
-            }
-        }
-    }
-    drop(cached_points);
-    for key in uncached_keys {
-        points.push(decompress_key(key, should_cache)?);
-    }
-    match points[..] {
-        [] => None,
-        [point] => Some(point),
-        // Affine additions that share one inversion.
-        _ => Some(points.add().to_public_key()),
-    }
 }
 
 fn sign_bytes(scalar: Option<curve::SecretKey>, message: &[u8], tag: &[u8]) -> Signature {
@@ -196,8 +104,8 @@ pub fn sign_aggregate<'a>(
     sign_bytes(sum_scalars(secret_keys), message.as_slice(), SIGNATURE_TAG)
 }
 
-pub fn fast_aggregate_verify<'a>(
-    keys: impl Iterator<Item = &'a PublicKey>,
+pub fn fast_aggregate_verify(
+    keys: impl Iterator<Item: SignerKey>,
     message: Root,
     signature: &Signature,
 ) -> bool {
@@ -213,7 +121,7 @@ pub fn aggregate<'a>(signatures: impl Iterator<Item = &'a Signature>) -> Option<
     Some(Signature(sum.to_signature().compress().into()))
 }
 
-pub fn aggregate_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Option<PublicKey> {
+pub fn aggregate_keys(keys: impl Iterator<Item: SignerKey>) -> Option<PublicKey> {
     sum_keys(keys).map(|sum| PublicKey(sum.compress().into()))
 }
 

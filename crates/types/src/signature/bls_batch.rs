@@ -6,8 +6,9 @@ use std::ops::Range;
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::{MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine, min_pk as curve};
 
-use super::bls::{SIGNATURE_TAG, sum_keys, validate_signature};
-use super::{PublicKey, Signature};
+use super::bls::{SIGNATURE_TAG, validate_signature};
+use super::key_hint::sum_keys;
+use super::{Signature, SignerKey};
 use crate::Root;
 use crate::hash::hash_parts;
 
@@ -30,9 +31,9 @@ pub struct Batch {
 
 impl Batch {
     /// Returns `None` if a key or the signature is not a valid point.
-    pub fn add<'a>(
+    pub fn add(
         &mut self,
-        keys: impl Iterator<Item = &'a PublicKey>,
+        keys: impl Iterator<Item: SignerKey>,
         message: Root,
         signature: &Signature,
     ) -> Option<()> {

@@ -3,6 +3,7 @@
 mod batch;
 mod bls;
 mod bls_batch;
+mod key_hint;
 mod stand_in;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ use alloy_primitives::FixedBytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::SignatureBatch;
+pub use self::key_hint::{KEY_HINT_BYTES, KeyHint, SignerKey};
 pub use self::stand_in::StandInKeySum;
 use crate::Root;
 
@@ -118,30 +120,6 @@ impl SignatureScheme {
         pairs.iter().position(|(secret_key, key)| self.derive_public_key(secret_key) != *key)
     }
 
-    /// Returns whether the first use of a key is expensive, and `cache_key` removes that cost.
-    pub fn has_key_cache(self) -> bool {
-        self == Self::Bls
-    }
-
-    /// Sizes the process's key cache for `key_count` keys, so that no insertion rehashes it.
-    pub fn reserve_key_cache(self, key_count: usize) {
-        if self.has_key_cache() {
-            bls::reserve_key_cache(key_count);
-        }
-    }
-
-    /// Does the work of the first use of `key`. It changes the result of no other call but
-    /// `is_key_cached`.
-    pub fn cache_key(self, key: &PublicKey) {
-        if self.has_key_cache() {
-            bls::cache_key(key);
-        }
-    }
-
-    pub fn is_key_cached(self, key: &PublicKey) -> bool {
-        self.has_key_cache() && bls::is_key_cached(key)
-    }
-
     /// Returns whether `key` encodes an element of the key group other than the identity.
     pub fn is_valid_key(self, key: &PublicKey) -> bool {
         dispatch!(self, is_valid_key(key))
@@ -176,9 +154,9 @@ impl SignatureScheme {
     }
 
     /// Returns whether all of `keys` signed `message`. False if `keys` is empty.
-    pub fn fast_aggregate_verify<'a>(
+    pub fn fast_aggregate_verify(
         self,
-        keys: impl IntoIterator<Item = &'a PublicKey>,
+        keys: impl IntoIterator<Item: SignerKey>,
         message: Root,
         signature: &Signature,
     ) -> bool {
@@ -208,10 +186,7 @@ impl SignatureScheme {
     }
 
     /// Returns the sum of `keys`, or `None` if one is not a valid encoding.
-    pub fn aggregate_keys<'a>(
-        self,
-        keys: impl IntoIterator<Item = &'a PublicKey>,
-    ) -> Option<PublicKey> {
+    pub fn aggregate_keys(self, keys: impl IntoIterator<Item: SignerKey>) -> Option<PublicKey> {
         dispatch!(self, aggregate_keys(keys.into_iter()))
     }
 

@@ -3,7 +3,7 @@
 //! A key is 6 limbs. A message expands to 12 odd multipliers, and signature limb `i` is multiplier
 //! `i` times key limb `i mod 6`. Odd multipliers are invertible, so one key verifies a signature.
 
-use super::{PublicKey, SecretKey, Signature};
+use super::{PublicKey, SecretKey, Signature, SignerKey};
 use crate::Root;
 use crate::hash::hash_parts;
 
@@ -47,8 +47,8 @@ fn multiply(key: KeyLimbs, message: Root) -> Signature {
     Signature(write_limbs(&limbs).into())
 }
 
-fn sum_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> KeyLimbs {
-    sum_limbs(keys.map(|key| read_limbs(key.0.as_slice())))
+fn sum_keys(keys: impl Iterator<Item: SignerKey>) -> KeyLimbs {
+    sum_limbs(keys.map(|key| read_limbs(key.get_key().0.as_slice())))
 }
 
 pub fn derive_public_key(secret_key: &SecretKey) -> PublicKey {
@@ -62,8 +62,8 @@ pub fn sign_aggregate<'a>(
     multiply(sum_limbs(secret_keys.map(|key| expand(key.0.as_slice()))), message)
 }
 
-pub fn fast_aggregate_verify<'a>(
-    keys: impl Iterator<Item = &'a PublicKey>,
+pub fn fast_aggregate_verify(
+    keys: impl Iterator<Item: SignerKey>,
     message: Root,
     signature: &Signature,
 ) -> bool {
@@ -93,7 +93,7 @@ pub fn aggregate<'a>(signatures: impl Iterator<Item = &'a Signature>) -> Option<
     Some(Signature(write_limbs(&limbs).into()))
 }
 
-pub fn aggregate_keys<'a>(keys: impl Iterator<Item = &'a PublicKey>) -> Option<PublicKey> {
+pub fn aggregate_keys(keys: impl Iterator<Item: SignerKey>) -> Option<PublicKey> {
     Some(PublicKey(write_limbs(&sum_keys(keys)).into()))
 }
 

@@ -22,7 +22,11 @@ fn signature_binds_keys_and_message() {
         assert_eq!(signature, scheme.sign_aggregate(&secret_keys, message));
         assert!(scheme.fast_aggregate_verify(&keys, message, &signature));
         assert!(!scheme.fast_aggregate_verify(&keys[1..], message, &signature));
-        assert!(!scheme.fast_aggregate_verify([], message, &scheme.get_empty_signature()));
+        assert!(!scheme.fast_aggregate_verify(
+            None::<&PublicKey>,
+            message,
+            &scheme.get_empty_signature()
+        ));
         assert_eq!(scheme.aggregate([]), Some(scheme.get_empty_signature()));
         let key = scheme.aggregate_keys(&keys).unwrap();
         let difference = [&key, &scheme.negate_key(&keys[0])];

@@ -1,0 +1,109 @@
+//! Keeps the validators' `KeyHint`s in a file, so that a start computes no square root twice. Each hint is
+//! checked when it is loaded, so the file needs no checksum or sync. See `journal/key-hints.md`.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use cassowary_api::ChainStatus;
+use cassowary_state::{BeaconState, EncodedKeyHints};
+use cassowary_types::{KEY_HINT_BYTES, KEY_HINTS_FILE, SignatureScheme};
+use rayon::prelude::*;
+
+use crate::NodeOptions;
+use crate::priority::{BACKGROUND_NICENESS, create_priority_hook};
+
+const CHUNK_BYTES: usize = size_of::<EncodedKeyHints>();
+/// The time between two saves of the hints of new validators.
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Returns the chunks that none of `files` has.
+fn load_hints(state: &BeaconState, files: &[&File]) -> Vec<usize> {
+    let mut encoded: EncodedKeyHints = [[0; KEY_HINT_BYTES]; _];
+    let mut load_chunk = |file: &File, index: usize| {
+        let bytes = encoded.as_flattened_mut();
+        file.read_exact_at(bytes, (index * CHUNK_BYTES) as u64).is_ok()
+            && state.load_key_hints(index, &encoded)
+    };
+    (0..state.get_key_chunk_count())
+        .filter(|index| !files.iter().any(|file| load_chunk(file, *index)))
+        .collect()
+}
+
+/// Computes the hints that no other thread has needed yet. A node that catches up needs all of them.
+fn save_hints(state: &BeaconState, file: &File, chunk_indices: &[usize]) -> io::Result<()> {
+    let lower_priority = create_priority_hook(BACKGROUND_NICENESS);
+    let thread_count = std::thread::available_parallelism()?.get().min(chunk_indices.len().max(1));
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+    let pool = pool.start_handler(move |_| lower_priority()).build().map_err(io::Error::other)?;
+    let save_chunk = |index: &usize| {
+        file.write_all_at(
+            state.encode_key_hints(*index).as_flattened(),
+            (index * CHUNK_BYTES) as u64,
+        )
+    };
+    pool.install(|| chunk_indices.par_iter().try_for_each(save_chunk))
+}
+
+/// Loads the stored hints of `state`, and starts a thread that saves the others and those of later validators.
+pub fn start_key_hints(
+    options: &NodeOptions,
+    state: Arc<BeaconState>,
+    chain_status: Arc<ArcSwap<ChainStatus>>,
+) -> io::Result<()> {
+    if options.config.signature_scheme != SignatureScheme::Bls {
+        return Ok(());
+    }
+    let path = options.data_directory.join(KEY_HINTS_FILE);
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    let genesis_file = File::open(options.genesis_file.with_file_name(KEY_HINTS_FILE)).ok();
+    let missing_indices = load_hints(&state, &Vec::from_iter(genesis_file.iter().chain([&file])));
+    let save_or_warn = move |state: &BeaconState, chunk_indices: &[usize]| {
+        if let Err(error) = save_hints(state, &file, chunk_indices) {
+            tracing::warn!(%error, "cannot write {KEY_HINTS_FILE}, so the next start will be slower");
+        }
+        (state.get_validator_count(), state.get_key_chunk_count())
+    };
+    let run_thread = move || {
+        let (mut key_count, mut chunk_count) = save_or_warn(&state, &missing_indices);
+        drop(state);
+        loop {
+            std::thread::sleep(SAVE_INTERVAL);
+            let state = chain_status.load().snapshot.as_ref().map(|it| it.head_state.clone());
+            if let Some(state) = state.filter(|state| state.get_validator_count() > key_count) {
+                let indices = Vec::from_iter(chunk_count - 1..state.get_key_chunk_count());
+                (key_count, chunk_count) = save_or_warn(&state, &indices);
+            }
+        }
+    };
+    std::thread::Builder::new().name("key-hints".into()).spawn(run_thread).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::GenesisOptions;
+
+    use super::*;
+
+    #[test]
+    fn only_damaged_and_absent_chunks_are_computed_again() {
+        let options = GenesisOptions {
+            validator_count: 1000,
+            signature_scheme: SignatureScheme::Bls,
+            ..Default::default()
+        };
+        let create_state = || options.create_genesis().unwrap().1.state;
+        let [genesis_file, file] = [(); 2].map(|()| tempfile::tempfile().unwrap());
+        save_hints(&create_state(), &genesis_file, &[0, 1, 2]).unwrap();
+        genesis_file.write_all_at(b"damaged", CHUNK_BYTES as u64 + 100).unwrap();
+
+        let state = create_state();
+        let missing_indices = load_hints(&state, &[&genesis_file, &file]);
+        assert_eq!(missing_indices, [1, 3]);
+        save_hints(&state, &file, &missing_indices).unwrap();
+        assert!(load_hints(&create_state(), &[&genesis_file, &file]).is_empty());
+    }
+}

@@ -1,0 +1,160 @@
+//! The points of BLS public keys. A key omits its point's y coordinate, which costs a square root to
+//! recover. A hint is that coordinate. See `journal/key-hints.md`.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use blst::{MultiPoint, blst_fp, blst_p1_affine, min_pk as curve};
+use parking_lot::Mutex;
+
+use super::PublicKey;
+
+pub const KEY_HINT_BYTES: usize = 48;
+/// The bits of a key's first byte that are not part of its x coordinate.
+const FLAG_MASK: u8 = 0xe0;
+/// Keys whose cache misses overlap. They and their hints fit the L1 cache.
+const LOAD_BATCH_SIZE: usize = 64;
+/// Points whose additions share their inversions. They fit the L2 cache.
+const SUM_BATCH_SIZE: usize = 2048;
+/// A few sync committees.
+const MAX_RECENT_HINT_COUNT: usize = 2048;
+
+/// For keys that are summed without a registry, as a light client's are.
+static RECENT_HINTS: LazyLock<Mutex<HashMap<PublicKey, KeyHint>>> = LazyLock::new(Mutex::default);
+
+/// Each constructor checks it against its key, so no stored byte can change a verdict.
+#[derive(Clone, Copy)]
+pub struct KeyHint(blst_fp);
+
+/// A key in a sum.
+pub trait SignerKey {
+    fn get_key(&self) -> &PublicKey;
+
+    /// Returns a hint that was constructed for `get_key`. Only BLS calls it.
+    fn find_hint(&self) -> Option<&KeyHint> {
+        None
+    }
+}
+
+impl SignerKey for &PublicKey {
+    fn get_key(&self) -> &PublicKey {
+        self
+    }
+}
+
+impl KeyHint {
+    /// Returns `None` unless `key` is on the curve and not infinity. The subgroup check would cost three more
+    /// square roots, and is part of `verify_possession`, which every registered key has passed.
+    pub fn compute(key: &PublicKey) -> Option<Self> {
+        let point = curve::PublicKey::uncompress(key.0.as_slice()).ok()?;
+        (point != curve::PublicKey::default()).then(|| Self(blst_p1_affine::from(point).y))
+    }
+
+    /// Returns `None` unless `bytes` encode the result of `compute`. It costs about a hundredth as much.
+    pub fn decode(key: &PublicKey, bytes: &[u8; KEY_HINT_BYTES]) -> Option<Self> {
+        let mut coordinates = [key.0.0, *bytes];
+        coordinates[0][0] &= !FLAG_MASK;
+        // That checks the curve's equation, and the comparison checks the sign and the flags.
+        let point = curve::PublicKey::deserialize(coordinates.as_flattened()).ok()?;
+        (point != curve::PublicKey::default() && point.compress() == key.0.0)
+            .then(|| Self(blst_p1_affine::from(point).y))
+    }
+
+    pub fn encode(self, key: &PublicKey) -> [u8; KEY_HINT_BYTES] {
+        self.to_point(key).serialize().as_chunks().0[1]
+    }
+
+    #[allow(unsafe_code)]
+    fn to_point(self, key: &PublicKey) -> curve::PublicKey {
+        let words = key.0.as_chunks().0;
+        let mut limbs: [u64; 6] = std::array::from_fn(|it| u64::from_be_bytes(words[5 - it]));
+        limbs[5] &= !(u64::from(FLAG_MASK) << 56);
+        let mut x = blst_fp::default();
+        // SAFETY: the function reads six limbs and writes one field element.
+        unsafe { blst::blst_fp_from_uint64(&raw mut x, limbs.as_ptr()) };
+        blst_p1_affine { x, y: self.0 }.into()
+    }
+}
+
+fn find_recent_hint(key: &PublicKey) -> Option<KeyHint> {
+    if let Some(hint) = RECENT_HINTS.lock().get(key) {
+        return Some(*hint);
+    }
+    let (hint, mut hints) = (KeyHint::compute(key)?, RECENT_HINTS.lock());
+    if hints.len() >= MAX_RECENT_HINT_COUNT {
+        hints.clear();
+    }
+    hints.insert(*key, hint);
+    Some(hint)
+}
+
+/// Returns `None` if `keys` is empty, or one is not a point other than infinity.
+pub(super) fn sum_keys(mut keys: impl Iterator<Item: SignerKey>) -> Option<curve::PublicKey> {
+    let (mut batch, mut points) = (Vec::new(), Vec::new());
+    loop {
+        batch.clear();
+        batch.extend(keys.by_ref().take(LOAD_BATCH_SIZE));
+        if batch.is_empty() {
+            break;
+        }
+        // Loops that only load keep many cache misses in flight.
+        let hints = Vec::from_iter(batch.iter().map(SignerKey::find_hint));
+        let words = hints.iter().flatten().map(|hint| hint.0.l[0] ^ hint.0.l[5]);
+        std::hint::black_box(words.fold(0, u64::wrapping_add));
+        for (key, hint) in batch.iter().map(SignerKey::get_key).zip(hints) {
+            points.push(hint.copied().or_else(|| find_recent_hint(key))?.to_point(key));
+        }
+        if points.len() >= SUM_BATCH_SIZE {
+            let sum = points.add().to_public_key();
+            points.clear();
+            points.push(sum);
+        }
+    }
+    match points[..] {
+        [] => None,
+        [point] => Some(point),
+        _ => Some(points.add().to_public_key()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{SecretKey, SignatureScheme};
+
+    fn derive_key(index: u64) -> PublicKey {
+        let secret_key = SecretKey(crate::hash::hash_parts(&[&index.to_le_bytes()]));
+        SignatureScheme::Bls.derive_public_key(&secret_key)
+    }
+
+    #[test]
+    fn only_the_hint_of_the_key_itself_decodes() {
+        let [key, other_key] = [1, 2].map(derive_key);
+        let negated_key = SignatureScheme::Bls.negate_key(&key);
+        let encode_hint = |key| KeyHint::compute(key).unwrap().encode(key);
+        let bytes = encode_hint(&key);
+        let expected = curve::PublicKey::uncompress(key.0.as_slice()).unwrap();
+        assert_eq!(KeyHint::decode(&key, &bytes).unwrap().to_point(&key), expected);
+        for bytes in [encode_hint(&other_key), encode_hint(&negated_key), [0; KEY_HINT_BYTES]] {
+            assert!(KeyHint::decode(&key, &bytes).is_none());
+        }
+        for bit in 0..8 * KEY_HINT_BYTES {
+            let (mut damaged_bytes, mut damaged_key) = (bytes, key);
+            damaged_bytes[bit / 8] ^= 1 << (bit % 8);
+            damaged_key.0[bit / 8] ^= 1 << (bit % 8);
+            assert!(KeyHint::decode(&key, &damaged_bytes).is_none(), "bit {bit}");
+            assert!(KeyHint::decode(&damaged_key, &bytes).is_none(), "bit {bit}");
+        }
+        let infinity = PublicKey(alloy_primitives::FixedBytes::right_padding_from(&[0xc0]));
+        assert!(KeyHint::decode(&infinity, &[0; KEY_HINT_BYTES]).is_none());
+    }
+
+    #[test]
+    fn sum_continues_after_a_batch_that_cancels() {
+        let [key, last_key] = [1, 2].map(derive_key);
+        let negated_key = SignatureScheme::Bls.negate_key(&key);
+        let mut keys = [key, negated_key].repeat(SUM_BATCH_SIZE / 2);
+        keys.push(last_key);
+        assert_eq!(sum_keys(keys.iter()).unwrap().compress(), last_key.0.0);
+    }
+}
