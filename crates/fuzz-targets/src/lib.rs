@@ -18,6 +18,7 @@ mod peers;
 mod period_files;
 mod relay;
 mod shards;
+mod signer;
 mod state_pieces;
 mod stored_files;
 mod transport;
@@ -47,6 +48,7 @@ pub const TARGETS: [(&str, Target); 25] = [
     ("records", history_items::check_records),
     ("relay", relay::check_frames),
     ("shards", shards::check_shards),
+    ("signer", signer::check_frames),
     ("state-pieces", state_pieces::check_download),
     ("stored-chain", stored_files::check_chain_directory),
     ("stored-history", stored_files::check_history_directory),

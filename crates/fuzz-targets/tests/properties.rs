@@ -72,6 +72,11 @@ fn verified_shards_yield_the_committed_payload() {
 }
 
 #[test]
+fn no_frame_makes_a_signer_sign_anything_slashable() {
+    check_target("signer", 300, 4096);
+}
+
+#[test]
 fn peer_exchange_keeps_the_limits() {
     check_target("peers", 300, 2048);
 }

@@ -66,6 +66,8 @@ struct SlotProgress {
     /// The request whose signatures the slot's block waits for.
     awaited_inputs: Option<BlockInputsRequest>,
     has_voted: bool,
+    /// When the committee votes were requested, until the first is signed.
+    vote_request_time: Option<Timestamp>,
     has_sync_voted: bool,
     has_ptc_voted: bool,
     /// The preceding slots that ended before their committee votes were attempted.
@@ -273,6 +275,11 @@ impl Duties {
             };
             let outcome = match &message {
                 SignedMessage::Vote(vote) => {
+                    let is_due = vote.attestation.data.slot == self.progress.slot;
+                    if let Some(time) = self.progress.vote_request_time.take_if(|_| is_due) {
+                        let duration = now.saturating_sub(time);
+                        metrics::histogram!("cassowary_duty_vote_signing_seconds").record(duration);
+                    }
                     pools.add_local_vote(chain, vote.subnet, &vote.attestation, now)?
                 }
                 _ => pools.handle_gossip(chain, topic, &bytes, now)?,
@@ -379,6 +386,7 @@ fn sign_slot_votes(
         (progress.has_voted, progress.has_sync_voted) = (true, has_sync_voted || needs_sync_vote);
         let state = voter.chain.get_state(head.root, slot)?;
         if !has_voted {
+            progress.vote_request_time = Some(voter.now);
             sign_head_votes(voter, &state, head, slot)?;
         }
         if needs_sync_vote {
