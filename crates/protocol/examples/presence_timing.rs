@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         node.poll(now)?;
         let data =
             PresenceData { slot, head_root: finalized.root, finalized, ..Default::default() };
-        let signing_root = data.compute_signing_root(node.get_chain());
+        let signing_root = data.compute_signing_root(config);
         let encode_presence = |validators: Range<usize>| {
             let secret_keys = &builder.get_secret_keys()[validators.clone()];
             let signature = scheme.sign_aggregate(secret_keys, signing_root);

@@ -165,7 +165,15 @@ impl Duties {
 
     /// Ends the fences that `evidence` allows. Call it only after `enable`.
     pub fn end_fences(&mut self, evidence: FenceEvidence) {
-        self.signer.local.end_fences(evidence);
+        match &mut self.signer.remote {
+            Some(remote) => remote.set_quorum_source(evidence.quorum_source_epoch),
+            None => self.signer.local.end_fences(evidence),
+        }
+    }
+
+    /// Returns the slot from which the separate signer needs a quorum counted.
+    pub fn get_quorum_start_slot(&self) -> Option<Slot> {
+        self.signer.remote.as_ref()?.get_quorum_start_slot()
     }
 
     /// Withholds signatures until `enable`, for a node that must catch up again.
@@ -250,6 +258,20 @@ impl Duties {
         Ok(None)
     }
 
+    /// Sends `requests` for presence and nominations. Call it after a `poll` that has returned no proposal.
+    pub fn sign_presence(
+        &mut self,
+        requests: Vec<SignRequest>,
+        chain: &mut Chain,
+        pools: &mut Pools,
+        now: Timestamp,
+        commands: &mut Vec<NetworkCommand>,
+    ) -> Result<(), StorageError> {
+        let clock_slot = self.config.get_slot_at(now);
+        requests.into_iter().for_each(|request| self.signer.send_request(request, clock_slot));
+        self.publish_votes(chain, pools, now, commands).map(drop)
+    }
+
     /// Drops the messages that wait for their signing record.
     pub fn discard_signed_messages(&mut self) {
         self.signer.local.discard_messages();
@@ -272,6 +294,13 @@ impl Duties {
                 }
                 SignedMessage::SyncVote(vote) => (Topic::SyncVote, vote.as_ssz_bytes()),
                 SignedMessage::PtcVote(vote) => (Topic::PtcVote, vote.as_ssz_bytes()),
+                SignedMessage::Presence(message) => {
+                    let needs_validation = self.has_separate_signer();
+                    let topic =
+                        pools.presence.add_own_message(chain, message, needs_validation, now);
+                    let Some(topic) = topic else { continue };
+                    (topic, message.to_gossip_bytes())
+                }
             };
             let outcome = match &message {
                 SignedMessage::Vote(vote) => {

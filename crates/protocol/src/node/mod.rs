@@ -366,6 +366,7 @@ impl Node {
     fn update_readiness(&mut self) -> Result<(), ProtocolError> {
         let floor = self.readiness.record.get_finality_floor();
         check_descent(self.get_chain().get_finalized_anchor(), &[floor], |_| None)?;
+        self.readiness.signer_quorum_slot = self.duties.get_quorum_start_slot();
         let answer = self.readiness.update_phase(
             &mut self.importer,
             self.duties.get_keys(),
@@ -431,7 +432,11 @@ impl Node {
         }
         let context = &mut Context { now, commands: &mut self.commands };
         self.sync.poll(&mut self.importer, context)?;
-        self.readiness.exchange_presence(&mut self.importer, self.duties.get_keys(), context);
+        let (keys, validators) = (self.duties.get_keys(), &self.duties.get_key_list().indices);
+        let requests =
+            self.readiness.exchange_presence(&mut self.importer, keys, validators, context);
+        let Importer { chain, pools, .. } = &mut self.importer;
+        self.duties.sign_presence(requests, chain, pools, now, &mut self.commands)?;
         self.rules.offer_signed_rules(&self.importer.chain, &mut self.commands);
 
         let next_slot = self.config.get_slot_at(now) + 1;

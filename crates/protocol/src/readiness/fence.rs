@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 
-use cassowary_storage::{KeyState, SlashingProtection, ValidatorKey};
+use cassowary_storage::SlashingProtection;
 use cassowary_types::{Epoch, PositionSet, Root, Slot, get_epoch};
 
 use super::StakeShare;
 use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::limits::get_first_recent_slot;
 use crate::chain::Chain;
+use crate::signer::partition_keys;
 use crate::votes::{Pools, PresenceData};
 
 /// No block of an earlier epoch finalizes a checkpoint after genesis.
@@ -44,21 +45,6 @@ pub fn predict_finalized_epoch(chain: &Chain, slot: Slot) -> Epoch {
     finalized.epoch.max(chain.get_pending_finalized().epoch)
 }
 
-/// Returns the keys that count in a quorum, and the others that sign presence. A key counts if it is not suspect
-/// and the head's chain justifies its recorded source, so that naming the head names that source.
-pub fn partition_keys<'a>(
-    chain: &Chain,
-    keys: &'a SlashingProtection,
-) -> (Vec<&'a ValidatorKey>, Vec<&'a ValidatorKey>) {
-    let justified_epoch = get_head_justified_epoch(chain);
-    let get_bounds = |key: &ValidatorKey| keys.get_vote_bounds(key.index).unwrap_or_default();
-    let signers = keys.get_keys().iter().filter(|key| get_bounds(key).state != KeyState::Duplicate);
-    signers.partition(|key| {
-        let bounds = get_bounds(key);
-        !bounds.is_suspect && bounds.min_source_epoch <= justified_epoch
-    })
-}
-
 /// Returns whether a quorum would end the fence of one of `keys`.
 pub fn awaits_quorum(keys: &SlashingProtection) -> bool {
     keys.iter_groups().any(|(bounds, _)| bounds.fence_source_epoch > 0 && !bounds.is_suspect)
@@ -67,7 +53,7 @@ pub fn awaits_quorum(keys: &SlashingProtection) -> bool {
 /// The signers since a start that are not suspect and whose heads the node holds.
 #[derive(Debug)]
 pub struct Quorum {
-    start_slot: Slot,
+    pub start_slot: Slot,
     evidence: Evidence,
     /// The highest epoch that one of those heads justifies.
     source_epoch: Cell<Epoch>,
@@ -96,7 +82,9 @@ impl Quorum {
         clock_slot: Slot,
     ) {
         adopt_source(&self.source_epoch, chain, chain.get_head().root);
-        self.evidence.add_keys(chain, partition_keys(chain, keys).0);
+        let (own_indices, _) = partition_keys(keys, get_head_justified_epoch(chain));
+        let own_indices = own_indices.into_iter().map(|index| index as usize);
+        self.evidence.add_signers(chain, &PositionSet::from_positions(own_indices));
         let first_slot = get_first_recent_slot(chain.get_config(), clock_slot).max(self.start_slot);
         self.evidence.count_votes(
             chain,

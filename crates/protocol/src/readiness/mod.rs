@@ -76,6 +76,8 @@ struct Answered {
 #[derive(Debug)]
 pub(crate) struct ReadinessMachine {
     pub record: NodeRecord,
+    /// Set while the node's separate signer awaits a quorum of signers since this slot.
+    pub signer_quorum_slot: Option<Slot>,
     is_evidence_waived: bool,
     /// Until the first answer: whether the node has promised nothing. See `KeyStore::is_new`.
     is_new_node: bool,
@@ -152,6 +154,7 @@ impl ReadinessMachine {
         wait.progress_time = now;
         let machine = Self {
             record,
+            signer_quorum_slot: None,
             is_evidence_waived: options.is_evidence_waived,
             is_new_node,
             is_launch,
@@ -178,6 +181,10 @@ impl ReadinessMachine {
     /// Returns whether the node must fetch no votes, because only those from gossip can be its answer.
     pub fn needs_live_votes(&self) -> bool {
         matches!(&self.phase, Phase::Waiting(wait) if wait.needs_live_votes())
+    }
+
+    fn awaits_quorum(&self, keys: &SlashingProtection) -> bool {
+        self.signer_quorum_slot.is_some() || awaits_quorum(keys)
     }
 
     pub fn may_report(&self) -> bool {
@@ -330,14 +337,18 @@ impl ReadinessMachine {
         keys: &SlashingProtection,
         sync: &mut Sync,
     ) -> Result<Option<(SigningPermit, FenceEvidence)>, StorageError> {
-        let clock_slot = self.get_clock_slot(chain);
+        let (clock_slot, awaits_quorum) = (self.get_clock_slot(chain), self.awaits_quorum(keys));
         let Phase::Answered(phase) = &mut self.phase else { return Ok(None) };
+        if let Some(slot) = self.signer_quorum_slot.filter(|slot| *slot != phase.quorum.start_slot)
+        {
+            phase.quorum = Quorum::new(slot);
+        }
         self.proven_slot = self.proven_slot.max(clock_slot);
         sync.discard_claims();
         phase.set_presence_window(chain, pools, clock_slot);
         let is_new_slot = phase.polled_slot.replace(clock_slot) != Some(clock_slot);
         let presence = pools.presence.take_verified();
-        if awaits_quorum(keys) {
+        if awaits_quorum {
             phase.quorum.count_presence(chain, &presence);
             if is_new_slot {
                 phase.quorum.count_votes(chain, pools, keys, clock_slot);

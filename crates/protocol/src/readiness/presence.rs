@@ -1,14 +1,15 @@
-//! When a node asks for presence, and when it signs its own.
+//! When a node asks for presence, and when it requests that of its own validators.
 
 use cassowary_storage::{SlashingProtection, get_max_source_epoch};
-use cassowary_types::Slot;
 use cassowary_types::p2p::{NetworkCommand, Topic};
+use cassowary_types::{Slot, ValidatorIndex};
 
-use super::fence::{awaits_quorum, get_source_epoch, partition_keys};
+use super::fence::{get_head_justified_epoch, get_source_epoch};
 use super::limits::get_first_recent_slot;
 use super::{Answered, ReadinessMachine};
 use crate::chain::Chain;
 use crate::import::{Context, Importer};
+use crate::signer::{NominationRequest, PresenceRequest, SignRequest};
 use crate::votes::{Pools, PresenceData, PresenceMessage};
 
 /// A nomination leaves half a slot each for the nonces to arrive, and for itself to spread.
@@ -26,47 +27,45 @@ impl Answered {
 }
 
 impl ReadinessMachine {
-    /// Asks for presence while the node awaits an answer or a quorum, and answers the request of this slot.
+    /// Asks for presence while the node awaits an answer or a quorum, and returns what `validators` have to
+    /// sign for the request of this slot.
     pub fn exchange_presence(
         &mut self,
         importer: &mut Importer,
         keys: &SlashingProtection,
+        validators: &[ValidatorIndex],
         context: &mut Context,
-    ) {
+    ) -> Vec<SignRequest> {
         let own_digest = self.exchange_digests(context.commands);
         let (chain, pool) = (&mut importer.chain, &mut importer.pools.presence);
-        let (slot, mut messages) = (chain.get_config().get_slot_at(context.now), Vec::new());
-        if (!self.has_answer() || awaits_quorum(keys)) && pool.add_request(slot) {
-            messages.push((Topic::Aggregate, PresenceMessage::Request(slot).to_gossip_bytes()));
+        let (slot, mut requests) = (chain.get_config().get_slot_at(context.now), Vec::new());
+        if (!self.has_answer() || self.awaits_quorum(keys)) && pool.add_request(slot) {
+            let body = PresenceMessage::Request(slot).to_gossip_bytes().into();
+            context.commands.push(NetworkCommand::Publish { topic: Topic::Aggregate, body });
         }
-        if pool.is_signature_due() {
+        if let Some(subnet_starts) = pool.take_due_subnets(chain, validators) {
             let (head, floor) = (chain.get_head(), self.record.get_finality_floor());
             let finalized = chain.get_finalized().max(floor.unwrap_or_default());
-            let challenge_root = pool.nominations.find_winner(chain.get_config(), slot);
-            let mut data = PresenceData {
-                slot,
-                head_slot: head.slot,
-                head_root: head.root,
-                finalized,
-                challenge_root: challenge_root.unwrap_or_default(),
-            };
-            let (counted_keys, suspect_keys) = partition_keys(chain, keys);
-            messages.extend(pool.sign_presence(chain, &counted_keys, data, context.now));
-            data.mark_suspect();
-            messages.extend(pool.sign_presence(chain, &suspect_keys, data, context.now));
+            let challenge_root =
+                pool.nominations.find_winner(chain.get_config(), slot).unwrap_or_default();
+            let (head_slot, head_root) = (head.slot, head.root);
+            requests.push(SignRequest::Presence(PresenceRequest {
+                data: PresenceData { slot, head_slot, head_root, finalized, challenge_root },
+                challenge_root,
+                justified_epoch: get_head_justified_epoch(chain),
+                subnet_starts,
+            }));
         }
         pool.own_digest = own_digest;
         if !own_digest.is_zero()
             && pool.is_requested()
             && context.now >= chain.get_config().get_slot_time(slot, NOMINATION_TWELFTHS)
-            && let Some(nomination) =
-                pool.nominations.sign_nomination(chain, keys.get_keys(), (slot, own_digest))
+            && let Some(validator_index) =
+                pool.nominations.select_nominator(chain, validators, slot)
         {
-            let bytes = PresenceMessage::Nomination(nomination).to_gossip_bytes();
-            messages.push((Topic::Aggregate, bytes));
+            let request = NominationRequest { slot, digest: own_digest, validator_index };
+            requests.push(SignRequest::Nomination(request));
         }
-        for (topic, bytes) in messages {
-            context.commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
-        }
+        requests
     }
 }

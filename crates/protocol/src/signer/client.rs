@@ -34,7 +34,7 @@ struct Connection {
 #[derive(Debug, Default)]
 pub(crate) struct SignerClient {
     pub has_answer: bool,
-    pub quorum: Option<QuorumReport>,
+    quorum: Option<QuorumReport>,
     connection: Option<Connection>,
     /// As last received. It outlasts the connection, so that the node stays in its subnets.
     keys: KeysMessage,
@@ -63,6 +63,18 @@ impl SignerClient {
     /// Returns whether the signer takes requests.
     pub fn is_attached(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| connection.status.is_some())
+    }
+
+    /// See `StatusMessage::quorum_start_slot`.
+    pub fn get_quorum_start_slot(&self) -> Option<Slot> {
+        self.connection.as_ref()?.quorum_start_slot
+    }
+
+    /// Takes the result of the count from `get_quorum_start_slot`.
+    pub fn set_quorum_source(&mut self, source_epoch: Option<Epoch>) {
+        let quorum = self.get_quorum_start_slot().zip(source_epoch);
+        self.quorum =
+            quorum.map(|(start_slot, source_epoch)| QuorumReport { start_slot, source_epoch });
     }
 
     pub fn get_status(&self) -> SigningStatus {

@@ -4,11 +4,13 @@
 use std::sync::Arc;
 
 use cassowary_types::{
-    Attestation, AttestationData, BeaconBlock, PayloadAttestation, PayloadAttestationData, Root,
-    Signature, SignedBeaconBlock, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot,
-    SyncVote, ValidatorIndex,
+    Attestation, AttestationData, BeaconBlock, Epoch, PayloadAttestation, PayloadAttestationData,
+    Root, Signature, SignedBeaconBlock, SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope,
+    Slot, SyncVote, ValidatorIndex,
 };
 use ssz_derive::{Decode, Encode};
+
+use crate::votes::{PresenceData, PresenceMessage};
 
 /// A validator with its position in a committee, or with one of its seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -48,6 +50,25 @@ pub struct PtcVoteRequest {
     pub members: Vec<Member>,
 }
 
+/// Asks for the presence of all keys.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PresenceRequest {
+    pub data: PresenceData,
+    /// That of `data`, whose encoding omits it.
+    pub challenge_root: Root,
+    /// The highest epoch that the chain of `data.head_root` justifies.
+    pub justified_epoch: Epoch,
+    /// The signer's first validator in each subnet.
+    pub subnet_starts: Vec<ValidatorIndex>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct NominationRequest {
+    pub slot: Slot,
+    pub digest: Root,
+    pub validator_index: ValidatorIndex,
+}
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
 pub enum SignRequest {
@@ -58,6 +79,8 @@ pub enum SignRequest {
     PtcVote(PtcVoteRequest),
     /// Adds the block and the PTC vote of this slot to the record's next write, so that they wait for no fsync.
     Reservation(Slot),
+    Presence(PresenceRequest),
+    Nomination(NominationRequest),
 }
 
 /// The kind of a request, and of its results.
@@ -69,6 +92,8 @@ pub enum Duty {
     SyncVote,
     PtcVote,
     Reservation,
+    Presence,
+    Nomination,
 }
 
 impl Duty {
@@ -79,7 +104,7 @@ impl Duty {
 
     /// Returns whether the duty waits for the answer after a start.
     pub(super) fn needs_permit(self) -> bool {
-        true
+        !matches!(self, Self::Presence | Self::Nomination)
     }
 }
 
@@ -94,6 +119,8 @@ impl SignRequest {
             Self::PtcVote(request) => (request.data.slot, Duty::PtcVote),
             // A proposer reserves its slot one slot early.
             Self::Reservation(slot) => (slot.saturating_sub(1), Duty::Reservation),
+            Self::Presence(request) => (request.data.slot, Duty::Presence),
+            Self::Nomination(request) => (request.slot, Duty::Nomination),
         }
     }
 }
@@ -129,6 +156,8 @@ pub enum SignedMessage {
     Vote(Arc<SubnetVote>),
     SyncVote(Arc<SyncVote>),
     PtcVote(Arc<PayloadAttestation>),
+    /// Presence, or a nomination.
+    Presence(Arc<PresenceMessage>),
 }
 
 impl SignedMessage {
@@ -140,6 +169,13 @@ impl SignedMessage {
             Self::Vote(vote) => (vote.attestation.data.slot, Duty::Vote),
             Self::SyncVote(vote) => (vote.slot, Duty::SyncVote),
             Self::PtcVote(vote) => (vote.data.slot, Duty::PtcVote),
+            Self::Presence(message) => match &**message {
+                PresenceMessage::Nomination(nomination) => (nomination.slot, Duty::Nomination),
+                PresenceMessage::Request(slot) => (*slot, Duty::Presence),
+                PresenceMessage::Signed(presence) | PresenceMessage::Challenged((_, presence)) => {
+                    (presence.data.slot, Duty::Presence)
+                }
+            },
         }
     }
 }

@@ -38,6 +38,7 @@ impl Outbox {
             let write_number = match message {
                 // These are not slashable, so they need no record.
                 SignedMessage::BlockInputs(_) | SignedMessage::SyncVote(_) => 0,
+                SignedMessage::Presence(_) => 0,
                 _ => keys.get_covering_write_number(),
             };
             Entry { slot, write_number, message }

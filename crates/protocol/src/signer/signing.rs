@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cassowary_storage::get_max_source_epoch;
 use cassowary_types::constants::{
-    MaxCommitteeSize, PTC_SIZE, SELF_BUILD_INDEX, SYNC_COMMITTEE_SIZE,
+    MAX_SUBNET_COUNT, MaxCommitteeSize, PTC_SIZE, SELF_BUILD_INDEX, SYNC_COMMITTEE_SIZE,
 };
 use cassowary_types::{
     AttestationData, BeaconBlock, Domain, ExecutionPayload, ExecutionPayloadBid,
@@ -18,9 +18,9 @@ use super::messages::*;
 use super::{MAX_OVERDUE_SLOT_COUNT, Signer};
 use crate::votes::{Aggregate, DutyMessage};
 
-type SignResult = Result<Vec<SignedMessage>, Refusal>;
+pub(super) type SignResult = Result<Vec<SignedMessage>, Refusal>;
 
-fn refuse_unless(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+pub(super) fn refuse_unless(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
     condition.then_some(()).ok_or(refusal)
 }
 
@@ -47,14 +47,17 @@ impl Signer {
     /// the results once the record covers them.
     pub fn sign_request(&mut self, request: SignRequest, clock_slot: Slot) -> Result<(), Refusal> {
         let slots = clock_slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT)..=clock_slot;
-        refuse_unless(slots.contains(&request.get_duty().0), Refusal::WrongSlot)?;
-        refuse_unless(self.may_sign_slot(clock_slot), Refusal::NotSigning)?;
+        let (slot, duty) = request.get_duty();
+        refuse_unless(slots.contains(&slot), Refusal::WrongSlot)?;
+        refuse_unless(!duty.needs_permit() || self.may_sign_slot(clock_slot), Refusal::NotSigning)?;
         let messages = match request {
             SignRequest::BlockInputs(request) => self.sign_block_inputs(request)?,
             SignRequest::Block(block) => self.sign_block(Arc::unwrap_or_clone(block))?,
             SignRequest::Vote(request) => self.sign_votes(request)?,
             SignRequest::SyncVote(request) => self.sign_sync_vote(request)?,
             SignRequest::PtcVote(request) => self.sign_ptc_vote(request)?,
+            SignRequest::Presence(request) => self.sign_presence(request)?,
+            SignRequest::Nomination(request) => self.sign_nomination(request)?,
             SignRequest::Reservation(slot) => {
                 self.keys.reserve_slot(slot);
                 Vec::new()
@@ -109,8 +112,11 @@ impl Signer {
     /// Signs one pre-aggregated vote per subnet. A request without members only updates the record.
     fn sign_votes(&mut self, VoteRequest { data, mut members }: VoteRequest) -> SignResult {
         check_positions(&members, MaxCommitteeSize::USIZE)?;
-        let has_distinct_keys = members.is_sorted_by(|left, right| left.index < right.index);
-        refuse_unless(has_possible_epochs(&data) && has_distinct_keys, Refusal::Invalid)?;
+        // Each subnet costs one signature.
+        let is_ordered = members
+            .is_sorted_by(|left, right| left.index < right.index && left.subnet <= right.subnet)
+            && members.last().is_none_or(|last| usize::from(last.subnet) < MAX_SUBNET_COUNT);
+        refuse_unless(has_possible_epochs(&data) && is_ordered, Refusal::Invalid)?;
         let candidates = Vec::from_iter(members.iter().map(|member| member.index));
         let granted = self.keys.claim_votes(&data, &candidates);
         if granted.is_empty() && !candidates.is_empty() {
@@ -180,15 +186,22 @@ impl Signer {
         }
     }
 
-    /// Returns one signature of the summed keys of `validators`.
     fn sign_root(
         &self,
         validators: impl IntoIterator<Item = ValidatorIndex>,
         domain: Domain,
         object_root: Root,
     ) -> Signature {
+        self.sign_with_keys(validators, self.config.get_signing_root(domain, object_root))
+    }
+
+    /// Returns one signature of the summed keys of `validators`.
+    pub(super) fn sign_with_keys(
+        &self,
+        validators: impl IntoIterator<Item = ValidatorIndex>,
+        signing_root: Root,
+    ) -> Signature {
         let secret_keys = validators.into_iter().filter_map(|it| self.keys.get_secret_key(it));
-        let signing_root = self.config.get_signing_root(domain, object_root);
         self.config.signature_scheme.sign_aggregate(secret_keys, signing_root)
     }
 }

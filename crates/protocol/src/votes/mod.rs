@@ -60,6 +60,7 @@ pub(crate) use self::local_signatures::LocalSigners;
 pub use self::nomination::{Nomination, has_challenges};
 pub use self::outcome::GossipOutcome;
 use self::outcome::{Validation, ignore_unless, reject_unless, to_outcome};
+pub(crate) use self::presence::MAX_SIGNER_DISTANCE;
 use self::presence::PresencePool;
 pub use self::presence::{PresenceData, PresenceMessage, is_presence};
 pub use self::repair::{RepairCursors, SlotDigest};

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_storage::ValidatorKey;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
     Domain, NetworkConfig, PositionSet, Root, Signature, Slot, ValidatorIndex, get_epoch,
@@ -25,7 +24,7 @@ pub fn has_challenges(chain: &Chain, slot: Slot) -> bool {
     chain.get_config().schedule.advance_rules(rules, get_epoch(slot)).has_ledger()
 }
 
-#[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(Clone, Debug, PartialEq, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct Nomination {
     pub slot: Slot,
     pub digest: Root,
@@ -93,23 +92,22 @@ impl Nominations {
         Ok(())
     }
 
-    /// Signs `digest` with the best of `keys`, once in `slot` and unless a better key has signed.
-    pub fn sign_nomination(
+    /// Returns the best of `validators`, once in `slot` and unless a better key has signed.
+    pub fn select_nominator(
         &mut self,
         chain: &Chain,
-        keys: &[ValidatorKey],
-        (slot, digest): (Slot, Root),
-    ) -> Option<Nomination> {
+        validators: &[ValidatorIndex],
+        slot: Slot,
+    ) -> Option<ValidatorIndex> {
         if self.signed_slot.replace(slot) == Some(slot) {
             return None;
         }
-        let (config, get_rank) = (chain.get_config(), create_ranking(chain, slot));
-        let ranked_keys = keys.iter().filter_map(|key| Some((get_rank(key.index)?, key)));
-        let (rank, key) =
-            ranked_keys.min_by_key(|(rank, _)| *rank).filter(|it| self.is_winning(slot, it.0))?;
-        self.winners.insert(slot, (rank, digest));
-        let signing_root = Nomination::compute_signing_root(config, slot, digest);
-        let signature = config.signature_scheme.sign(&key.secret_key, signing_root);
-        Some(Nomination { slot, digest, validator_index: key.index, signature })
+        let get_rank = create_ranking(chain, slot);
+        let ranked_indices =
+            validators.iter().filter_map(|index| Some((get_rank(*index)?, *index)));
+        ranked_indices
+            .min()
+            .filter(|(rank, _)| self.is_winning(slot, *rank))
+            .map(|(_, index)| index)
     }
 }

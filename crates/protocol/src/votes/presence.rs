@@ -8,12 +8,11 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use cassowary_storage::ValidatorKey;
 use cassowary_types::constants::MaxCommitteeSize;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    BitList, Checkpoint, Decode, Domain, Encode, PositionSet, Root, Signature, SignatureScheme,
-    Slot, Timestamp, ValidatorIndex, get_subnet_count, hash::hash_parts,
+    BitList, Checkpoint, Decode, Domain, Encode, NetworkConfig, PositionSet, Root, Signature,
+    SignatureScheme, Slot, Timestamp, ValidatorIndex, get_subnet_count, hash::hash_parts,
 };
 
 use super::aggregate::{Aggregate, merge_aggregates};
@@ -28,7 +27,7 @@ const PRESENCE_PREFIX: [u8; 8] = [0xff; 8];
 /// Set in the head slot of a signer that counts in no quorum. Release 0.5.3 reads and writes the same bit.
 const SUSPECT_BIT: Slot = 1 << 63;
 /// Half of `MaxCommitteeSize`.
-const MAX_SIGNER_DISTANCE: usize = 1 << 14;
+pub(crate) const MAX_SIGNER_DISTANCE: usize = 1 << 14;
 /// The turns start this long after the node's signature, and are spread over as long again.
 const TURN_DELAY_TWELFTHS: u32 = 3;
 
@@ -69,16 +68,16 @@ impl PresenceData {
         self.head_slot & !SUSPECT_BIT
     }
 
-    pub fn compute_signing_root(&self, chain: &Chain) -> Root {
+    pub fn compute_signing_root(&self, config: &NetworkConfig) -> Root {
         let suffix =
             if self.challenge_root.is_zero() { &[] } else { self.challenge_root.as_slice() };
         let root = hash_parts(&[&self.as_ssz_bytes(), suffix]);
-        chain.get_config().get_signing_root(Domain::Presence, root)
+        config.get_signing_root(Domain::Presence, root)
     }
 }
 
 /// Signatures of validators of one subnet. Bit `i` stands for validator `first_validator + i`.
-#[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(Clone, Debug, PartialEq, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct SignedPresence {
     pub data: PresenceData,
     pub first_validator: ValidatorIndex,
@@ -86,7 +85,7 @@ pub struct SignedPresence {
     pub signature: Signature,
 }
 
-#[derive(Clone, Debug, ssz_derive::Encode, ssz_derive::Decode)]
+#[derive(Clone, Debug, PartialEq, ssz_derive::Encode, ssz_derive::Decode)]
 #[ssz(enum_behaviour = "union")]
 pub enum PresenceMessage {
     /// Asks every node for its presence in a slot.
@@ -196,8 +195,19 @@ impl PresencePool {
         self.request.is_some_and(|(slot, arrival)| slot.max(arrival) >= self.clock_slot)
     }
 
-    pub fn is_signature_due(&self) -> bool {
-        self.signed_slot != Some(self.clock_slot) && self.is_requested()
+    /// Returns, once in a slot in which presence is requested, the first of `validators` in each subnet.
+    pub fn take_due_subnets(
+        &mut self,
+        chain: &mut Chain,
+        validators: &[ValidatorIndex],
+    ) -> Option<Vec<ValidatorIndex>> {
+        let is_due = self.is_requested()
+            && !validators.is_empty()
+            && self.signed_slot.replace(self.clock_slot) != Some(self.clock_slot);
+        let subnets = is_due.then(|| get_head_subnets(chain).ok())??;
+        let groups = validators
+            .chunk_by(|left, right| subnets.get_subnet(*left) == subnets.get_subnet(*right));
+        Some(groups.map(|group| group[0]).collect())
     }
 
     /// Validates `bytes`, for which `is_presence` holds.
@@ -264,7 +274,7 @@ impl PresencePool {
         let members = Vec::from_iter(signers.iter().map(|index| index as ValidatorIndex));
         let all_members =
             Aggregate { signers: PositionSet::from_positions(0..members.len()), signature };
-        let signing_root = data.compute_signing_root(chain);
+        let signing_root = data.compute_signing_root(chain.get_config());
         let is_signed = verifier.check_signature(chain, &members, signing_root, &all_members);
         reject_unless(is_signed, "the presence's signature is invalid")?;
         self.verified.push((data, signers.clone()));
@@ -273,37 +283,37 @@ impl PresencePool {
         Ok(())
     }
 
-    /// Signs `data` with `keys`, which are sorted by index, and returns the messages to publish.
-    pub fn sign_presence(
+    /// Gives the node a turn for `message` if that is presence of its validators. Unless it `needs_validation`, it
+    /// is added as valid. Returns the topic of the message, if it can be new.
+    pub fn add_own_message(
         &mut self,
         chain: &mut Chain,
-        keys: &[&ValidatorKey],
-        data: PresenceData,
+        message: &PresenceMessage,
+        needs_validation: bool,
         now: Timestamp,
-    ) -> Vec<(Topic, Vec<u8>)> {
-        self.signed_slot = Some(data.slot);
-        let Some(subnets) = (!keys.is_empty()).then(|| get_head_subnets(chain).ok()).flatten()
-        else {
-            return Vec::new();
+    ) -> Option<Topic> {
+        let (challenge_root, presence) = match message {
+            PresenceMessage::Signed(presence) => (Root::ZERO, presence),
+            PresenceMessage::Challenged((root, presence)) => (*root, presence),
+            PresenceMessage::Request(_) | PresenceMessage::Nomination(_) => {
+                return Some(Topic::Aggregate);
+            }
         };
-        let (config, signing_root) = (chain.get_config(), data.compute_signing_root(chain));
-        let find_group = |key: &ValidatorKey| {
-            (subnets.get_subnet(key.index), key.index as usize / MAX_SIGNER_DISTANCE)
-        };
-        let turn_delay = config.get_slot_duration() * TURN_DELAY_TWELFTHS / 12;
-        let mut messages = Vec::new();
-        for keys in keys.chunk_by(|left, right| find_group(left) == find_group(right)) {
-            let secret_keys = keys.iter().map(|key| &key.secret_key);
-            let signature = config.signature_scheme.sign_aggregate(secret_keys, signing_root);
-            let signers = PositionSet::from_positions(keys.iter().map(|key| key.index as usize));
-            let ((subnet, _), draw) = (find_group(keys[0]), hash_parts(&[&signature.0.0])[0]);
-            let time = now + turn_delay + turn_delay * u32::from(draw) / 256;
-            self.turns.push(Turn { time, subnet, first_signer: keys[0].index as usize, data });
-            let round = self.rounds.entry((data.slot, subnet)).or_default();
-            let aggregate = Aggregate { signers, signature };
-            messages.extend(round.publish_if_new(Topic::SubnetVote(subnet), data, aggregate));
+        let SignedPresence { data, first_validator, ref signer_bits, signature } = *presence;
+        let (data, first_signer) =
+            (PresenceData { challenge_root, ..data }, first_validator as usize);
+        let subnet = get_head_subnets(chain).ok()?.get_subnet(first_validator);
+        let turn_delay = chain.get_config().get_slot_duration() * TURN_DELAY_TWELFTHS / 12;
+        let time =
+            now + turn_delay + turn_delay * u32::from(hash_parts(&[&signature.0.0])[0]) / 256;
+        self.turns.push(Turn { time, subnet, first_signer, data });
+        let topic = Topic::SubnetVote(subnet);
+        if needs_validation {
+            return Some(topic);
         }
-        messages
+        let signers = PositionSet::from_bytes(first_signer, signer_bits.as_slice());
+        let round = self.rounds.entry((data.slot, subnet)).or_default();
+        round.publish_if_new(topic, data, Aggregate { signers, signature }).map(|_| topic)
     }
 
     pub(super) fn get_next_deadline(&self) -> Option<Timestamp> {

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use cassowary_state::{ChainBuilder, GenesisOptions};
-use cassowary_storage::ValidatorKey;
 use cassowary_types::{PositionSet, Root};
 
 use super::GossipOutcome::{Accept, Ignore, Reject};
@@ -26,11 +25,20 @@ fn create_open_pools() -> Pools {
 }
 
 fn encode_presence(builder: &ChainBuilder, chain: &Chain, validators: Range<usize>) -> Vec<u8> {
+    sign_presence(builder, chain, DATA, validators).to_gossip_bytes()
+}
+
+fn sign_presence(
+    builder: &ChainBuilder,
+    chain: &Chain,
+    data: PresenceData,
+    validators: Range<usize>,
+) -> PresenceMessage {
     let keys = builder.get_secret_keys().iter().take(validators.end).skip(validators.start);
     let scheme = chain.get_config().signature_scheme;
-    let signature = scheme.sign_aggregate(keys, DATA.compute_signing_root(chain));
+    let signature = scheme.sign_aggregate(keys, data.compute_signing_root(chain.get_config()));
     let signers = PositionSet::from_positions(validators);
-    PresenceMessage::new_signed(DATA, &signers, signature).unwrap().to_gossip_bytes()
+    PresenceMessage::new_signed(data, &signers, signature).unwrap()
 }
 
 #[test]
@@ -106,14 +114,13 @@ fn batch_verification_covers_presence_and_consumes_no_request() {
 fn subnet_of_94_nodes_publishes_one_distinct_aggregate_per_head() {
     let builder = ChainBuilder::new(1, 94 * 40);
     let (mut chain, config) = (open_chain(&builder), builder.get_config());
-    let keys = (0..).zip(builder.get_secret_keys().iter().cloned());
-    let keys = Vec::from_iter(keys.map(|(index, secret_key)| ValidatorKey { index, secret_key }));
     let (mut nodes, mut in_transit) = (Vec::new(), Vec::new());
-    for (index, keys) in keys.chunks(40).enumerate() {
+    for index in 0..94 {
         let data = PresenceData { head_root: Root::repeat_byte(index as u8 % 2), ..DATA };
         let mut pools = create_open_pools();
-        let keys = Vec::from_iter(keys);
-        in_transit.extend(pools.presence.sign_presence(&mut chain, &keys, data, Timestamp::ZERO));
+        let message = sign_presence(&builder, &chain, data, 40 * index..40 * (index + 1));
+        let topic = pools.presence.add_own_message(&mut chain, &message, false, Timestamp::ZERO);
+        in_transit.push((topic.unwrap(), message.to_gossip_bytes()));
         nodes.push(pools);
     }
     let mut observer = create_open_pools();

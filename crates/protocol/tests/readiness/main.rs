@@ -93,7 +93,8 @@ fn send_presence(network: &mut Network, signer: usize, slot: u64, head: (u64, Ro
     };
     let secret_keys = keys.iter().map(|key| &key.secret_key);
     let scheme = network.config.signature_scheme;
-    let signature = scheme.sign_aggregate(secret_keys, data.compute_signing_root(chain));
+    let signature =
+        scheme.sign_aggregate(secret_keys, data.compute_signing_root(chain.get_config()));
     let signers = PositionSet::from_positions(keys.iter().map(|key| key.index as usize));
     let message = PresenceMessage::new_signed(data, &signers, signature).unwrap();
     network.send_gossip(0, Topic::Aggregate, message.to_gossip_bytes().into());
