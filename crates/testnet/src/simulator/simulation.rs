@@ -404,7 +404,7 @@ impl<'a> Simulation<'a> {
 
     fn check_final_chain(&mut self) -> Result<()> {
         if let Some(signer) = &self.signer {
-            signer.check_final_chain(self.recovery_slot, &mut self.world)?;
+            signer.check_final_chain(&mut self.world)?;
         }
         wallets::check_blocks(self.recovery_slot, &mut self.world)?;
         let World { fixture, scenario, network, checker } = &mut self.world;

@@ -163,6 +163,17 @@ fn promises_hold_with_nonces_and_under_a_replay() {
 }
 
 #[test]
+fn shared_signer_signs_nothing_slashable_among_forks_rollbacks_and_a_hostile_node() {
+    let names = "signer_rollbacks signer_power_losses hostile_signer_requests partitions";
+    check_seeds(Family::Signer, 0..4, names);
+}
+
+#[test]
+fn failure_of_one_node_of_a_signer_costs_at_most_one_slot() {
+    check_seeds(Family::SignerFailover, 0..3, "signer_kills pauses partitions signer_blocks");
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     let [first, second, other] = [1, 1, 2].map(|seed| run_seed(Family::Mixed, seed));
     assert_eq!(first, second);

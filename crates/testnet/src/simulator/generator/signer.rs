@@ -40,7 +40,7 @@ impl Generator {
             validators,
             hosts: ATTACHED_HOSTS.into_iter().collect(),
             has_node_tokens: self.random.random(),
-            max_missed_slot_count: None,
+            missed_slot_limits: Vec::new(),
         }
     }
 
@@ -57,14 +57,15 @@ impl Generator {
     /// One fault at a time. That of a node may cost one slot's duties, and a restart of the signer its downtime
     /// and one more slot.
     pub(super) fn add_signer_failovers(&mut self) {
-        let (mut setup, mut max_missed_count) = (self.create_signer_setup(4), 0);
+        let mut setup = self.create_signer_setup(4);
+        let first_slot = Fixture::get_shared(self.scenario.fixture).first_slot;
         for slot in (8..self.scenario.fault_slot_count - FAILOVER_INTERVAL_SLOTS)
             .step_by(FAILOVER_INTERVAL_SLOTS as usize)
         {
             let start = convert_slots(slot) + self.draw_duration(convert_slots(4));
             let (host, duration) =
                 (self.draw_item(&ATTACHED_HOSTS), self.draw_duration(convert_slots(12)));
-            max_missed_count += 1;
+            let mut max_missed_count = 1;
             match self.random.random_range(0..6) {
                 0 => {
                     let crash = Crash {
@@ -88,8 +89,9 @@ impl Generator {
                 }
                 _ => self.isolate_host(host, (start, start + duration)),
             }
+            let slots = first_slot + slot..first_slot + slot + FAILOVER_INTERVAL_SLOTS;
+            setup.missed_slot_limits.push((slots, max_missed_count));
         }
-        setup.max_missed_slot_count = Some(max_missed_count);
         self.add_signer_fault(Duration::ZERO, SignerFault::Create(setup));
     }
 

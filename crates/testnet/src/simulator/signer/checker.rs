@@ -2,12 +2,12 @@
 //! publishes it: none is slashable, none precedes its record, and none locks a key out.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cassowary_protocol::signer::wire::{NodeMessage, SignerMessage};
 use cassowary_protocol::signer::{Duty, Member, SignRequest, SignedMessage};
 use cassowary_storage::{KeyStore, MemoryDisk};
-use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::*;
 
 use super::SignerSetup;
@@ -16,9 +16,6 @@ use crate::simulator::fixture::Fixture;
 use crate::simulator::host::World;
 use crate::simulator::process::derive_validator_keys;
 use crate::simulator::report::Counters;
-
-/// The nodes and the signer of a run have connected by this many slots after its start.
-const START_SLOT_COUNT: Slot = 4;
 
 pub struct SignerChecker {
     fixture: &'static Fixture,
@@ -184,21 +181,17 @@ impl SignerChecker {
         })
     }
 
-    /// Counts the slots before `end_slot` in which the finalized chain lacks a block or a vote of the validators.
+    /// Fails if the finalized chain lacks a block or a vote of the validators in over `max_count` of `slots`.
     pub fn check_duties(
         &self,
-        setup: &SignerSetup,
-        end_slot: Slot,
+        slots: Range<Slot>,
+        max_count: usize,
         world: &mut World,
     ) -> Result<()> {
-        let Some(max_count) = setup.max_missed_slot_count else { return Ok(()) };
         let (ledger, finalized) = (&world.checker.ledger, world.checker.finality.get_highest());
-        let first_slot = (self.fixture.first_slot + START_SLOT_COUNT)
-            .max(self.fixture.first_slot.next_multiple_of(SLOTS_PER_EPOCH));
         let blocks = Vec::from_iter(ledger.iter_ancestors(finalized.root));
         let mut missed_slots = Vec::new();
-        // The votes of the last slots are in blocks after the finalized one.
-        for slot in first_slot..end_slot - START_SLOT_COUNT {
+        for slot in slots {
             let parent =
                 blocks.iter().find(|known| known.slot < slot).context("no genesis block")?;
             let state = ledger.get_epoch_state(parent.root, slot)?;

@@ -7,6 +7,7 @@ mod checker;
 mod hostile;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,8 +35,8 @@ pub struct SignerSetup {
     pub hosts: HostSet,
     /// Whether each node has a token of its own. One more token is a hostile node's.
     pub has_node_tokens: bool,
-    /// If set, the finalized chain may lack duties of the validators in this many slots.
-    pub max_missed_slot_count: Option<usize>,
+    /// Ranges of slots, each with the number of them in which the finalized chain may lack a duty of the validators.
+    pub missed_slot_limits: Vec<(Range<Slot>, usize)>,
 }
 
 #[derive(Clone, Debug)]
@@ -388,7 +389,8 @@ impl SignerMachine {
         })
     }
 
-    pub fn check_final_chain(&self, recovery_slot: Slot, world: &mut World) -> Result<()> {
-        self.checker.check_duties(&self.setup, recovery_slot, world)
+    pub fn check_final_chain(&self, world: &mut World) -> Result<()> {
+        let mut limits = self.setup.missed_slot_limits.iter().cloned();
+        limits.try_for_each(|(slots, max_count)| self.checker.check_duties(slots, max_count, world))
     }
 }
