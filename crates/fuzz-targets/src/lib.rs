@@ -27,7 +27,7 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 25] = [
+pub const TARGETS: [(&str, Target); 26] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("blocks", history_items::check_blocks),
