@@ -67,19 +67,17 @@ groups:
       - alert: CassowaryShareStalled
         expr: >-
           cassowary_history_missing_segments > 0
-          unless increase(cassowary_history_downloaded_bytes_total[1h]) > 0
-        for: 1h
+          unless increase(cassowary_history_downloaded_bytes_total[15m]) > 0
+        for: 30m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} finds no holder for {{ $value }} segments." }
       - alert: CassowaryShareBelowStake
         expr: cassowary_history_default_share > 1 / 64 and cassowary_history_share < cassowary_history_default_share
-        for: 1h
+        for: 15m
         labels: { severity: warning }
         annotations: { summary: "--history-share of {{ $labels.instance }} is lower than its stake implies." }
-      # The estimate follows single segments in the first hours after a start.
       - alert: CassowaryDiskFilling
-        expr: cassowary_disk_remaining_days < 7
-        for: 3h
+        expr: cassowary_disk_remaining_days and cassowary_disk_filling == 1
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.instance }} reaches its reserve in {{ $value | humanize }} days." }
       - alert: CassowaryDiskAtReserve

@@ -96,7 +96,7 @@ test("shows isolation, validators that are not signing, missing payloads and a f
   const [page, problems] = await openPage({ "/cassowary/v1/status": status });
   await page.locator("#state.bad").getByText("Isolated").waitFor();
   await page.getByText("2 validators not signing: the keys have no record").waitFor();
-  assert.match(await page.locator("#summary").innerText(), /slots? old.*7 payloads missing.*100%.*0 days.*7.0 GB/s);
+  assert.match(await page.locator("#summary").innerText(), /slots? old.*100%.*7 payloads missing.*History share.*0 days.*7.0 GB/s);
   await page.getByText("The disk is at its reserve").waitFor();
   assert.deepEqual(problems, []);
 });

@@ -100,6 +100,12 @@ def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
         ("cassowary_peers_other_schedule", 'cause="node_lacks_upgrade"'): ("1+0", "7+0"),
         ("cassowary_history_complete", ""): ("0+0", "0+0"),
         ("cassowary_history_downloaded_bytes_total", ""): ("0+9", "5+0"),
+        ("cassowary_history_missing_segments", ""): ("4+0", "4+0"),
+        ("cassowary_history_share", ""): ("0.5+0", "0.25+0"),
+        ("cassowary_history_default_share", ""): ("0.5+0", "0.5+0"),
+        ("cassowary_disk_remaining_days", ""): ("90+0", "0+0"),
+        ("cassowary_disk_filling", ""): ("0+0", "1+0"),
+        ("cassowary_disk_at_reserve", ""): ("0+0", "1+0"),
         ("process_cpu_milliseconds_total", ""): ("0+9", "99-1"),
         ("process_resident_memory_bytes", ""): ("60000000+0", "300000000+0"),
     }

@@ -1,14 +1,18 @@
-# K29: a wiped node waits if no peer has a state that it trusts (open)
+# K29: a wiped node waited if no peer had a state that it trusts (fixed)
 
 Known from [fault-testing.md](../fault-testing.md) and [network-outage.md](../network-outage.md). A node without a stored state needs
-that of its checkpoint or finality floor, or all blocks from an older trusted state. It waits while no peer has either.
+that of its checkpoint or finality floor, or all blocks from an older trusted state. F19, F55, F56 and K86 removed the cases in which peers lacked
+them through a bug. What remained was a floor over 256 epochs old, among peers whose `--history-slots` all excluded the blocks from genesis.
 
-F19, F55 and F56 removed the cases in which peers lacked them through a bug: they now keep the blocks of their join chunk, write a snapshot
-after a rejoin, and refuse steadily, so that the fallback to importing blocks starts. Since [K86](K86-restart-scenarios-were-changed.md), a peer that has all blocks also replays a
-checkpoint from before its own join.
+Taking a peer's later state because its block roots contain the floor was rejected: anyone can build such a state.
 
-What remains is a floor over 256 epochs old, among peers whose `--history-slots` all exclude the blocks from genesis. Its state then
-exists nowhere and cannot be computed. Taking a peer's later state because its block roots contain the floor was considered and rejected:
-anyone can build such a state, and checking it takes the floor's own state. The operator has to give a newer `--checkpoint`, and the log says so.
+## Fix
 
-Expected to fail: `expired_checkpoint_is_obtained_from_a_peer_that_has_only_the_later_blocks` in `cassowary-testnet`.
+No option limits that backfill any more ([shares.md](../shares.md)). Every node has the blocks of the trust period and of at least 2,048 epochs, and a joiner
+downloads the snapshot at their start. That epoch is a multiple of 128, so all nodes serve exactly the checkpoint that a joiner needs; with an unaligned
+window a joiner's oldest snapshot would always be up to 128 epochs later than its peers'.
+
+An older floor is beyond the trust period under version 2, and needs a newer `--checkpoint` by design. Under version 1 the same holds after 2,048 epochs.
+For the first days after an upgrade from 0.5.3, old snapshots exist only on nodes that can replay them from an older one; a refused download moves on to the next.
+
+Tests: `old_checkpoint_is_obtained_from_a_joiner_after_all_earlier_nodes_are_gone`, `oldest_served_checkpoint_is_rebuilt_and_an_older_one_names_the_cause`.

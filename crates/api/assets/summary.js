@@ -71,7 +71,11 @@ function createShareTile({ share, share_complete, segments }) {
   const details = [stored, share_complete ? "complete" : "incomplete"];
   if (Number(segments.surplus_count) > 0)
     details.push(`${formatInteger(segments.surplus_count)} await other holders`);
-  return createTile("History share", `${Number((100 * Number(share)).toPrecision(3))}%`, ...details);
+  return createTile(
+    "History share",
+    `${Number((100 * Number(share)).toPrecision(3))}%`,
+    ...details,
+  );
 }
 
 /** @type {(byteCount: string) => string} */

@@ -15,8 +15,8 @@ use cassowary_protocol::history::{
 };
 use cassowary_state::{Anchor, BlockOptions, ChainBuilder, GenesisOptions};
 use cassowary_storage::{
-    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore, OsDisk,
-    RetentionOptions, SnapshotStore,
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore,
+    MAX_REPLAY_EPOCHS, OsDisk, RetentionOptions, SnapshotStore, get_served_epoch_count,
 };
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::{NetworkEvent, PeerId};
@@ -26,9 +26,8 @@ use clap::Parser;
 
 const SLOT_DURATION: Duration = Duration::from_secs(12);
 const SLOTS_PER_YEAR: f64 = 365.25 * 7200.0;
-/// By then the recent blocks, their snapshots and the retained payloads have reached their full size.
-const WARM_UP_SLOTS: Slot = 73_728;
-const SAMPLE_INTERVAL_SLOTS: Slot = 8192;
+/// Long enough that the chain store's log, which grows and is cut, has about the same size in each sample.
+const SAMPLE_INTERVAL_SLOTS: Slot = 16_384;
 /// One in this many payloads is withheld or late.
 const EMPTY_INTERVAL_SLOTS: Slot = 25;
 
@@ -125,9 +124,13 @@ fn main() -> anyhow::Result<()> {
         p99_bytes: 600_000,
         reveal_offset: Duration::ZERO,
     };
+    // By then the recent blocks, their snapshots and the retained payloads have reached their full size.
+    let recent_epoch_count = get_served_epoch_count(builder.get_anchor()) + 3 * MAX_REPLAY_EPOCHS;
+    let warm_up_slots =
+        (recent_epoch_count * SLOTS_PER_EPOCH).next_multiple_of(SAMPLE_INTERVAL_SLOTS);
     let (mut anchors, mut first_sample, mut included_bytes) =
         (VecDeque::<Anchor>::new(), None, 0.0);
-    for slot in 1..=WARM_UP_SLOTS + slots {
+    for slot in 1..=warm_up_slots + slots {
         let parent_status = if slot % EMPTY_INTERVAL_SLOTS == 1 {
             PayloadStatus::Empty
         } else {
@@ -146,7 +149,7 @@ fn main() -> anyhow::Result<()> {
         let built = builder.build_block(&options)?;
         chain.add_block(&built.block, &built.state)?;
         chain.add_payload(&built.envelope)?;
-        if slot > WARM_UP_SLOTS && slot % EMPTY_INTERVAL_SLOTS != 0 {
+        if slot > warm_up_slots && slot % EMPTY_INTERVAL_SLOTS != 0 {
             included_bytes += payload_bytes as f64;
         }
         anchors.extend((slot % SLOTS_PER_EPOCH == 0).then(|| built.to_anchor()));
@@ -169,7 +172,7 @@ fn main() -> anyhow::Result<()> {
                 share.stored_segment_count,
                 share.segment_count
             );
-            if slot == WARM_UP_SLOTS {
+            if slot == warm_up_slots {
                 first_sample = Some([payloads, others]);
             }
         }

@@ -106,3 +106,52 @@ impl SearchPlanner {
         (has_search && report.are_records_complete).then_some(self.next_round_at)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::Root;
+    use cassowary_types::p2p::PeerId;
+    use cassowary_types::share::{Share, ShareRecord};
+
+    use super::*;
+
+    /// Returns the searches of one round a second, beside a peer that announces the first `announced_count` segments.
+    fn list_searches(
+        announced_count: u32,
+        is_receiving: bool,
+        round_count: u64,
+    ) -> Vec<Vec<Segment>> {
+        let record =
+            ShareRecord { share: Share::ALL, end_segment: announced_count, ..Default::default() };
+        let missing_segments = (0..6).collect();
+        let report = ShareReport {
+            record,
+            are_records_complete: true,
+            missing_segments,
+            first_recent_segment: 6,
+            ..Default::default()
+        };
+        let (mut planner, mut holders) = (SearchPlanner::default(), Holders::default());
+        holders.set_record(PeerId(Root::ZERO), record, true);
+        let run_round = |round| {
+            planner.select_segments(
+                &report,
+                &holders,
+                round * u64::from(is_receiving),
+                Duration::from_secs(round),
+            )
+        };
+        (0..round_count).map(run_round).collect()
+    }
+
+    #[test]
+    fn searches_rotate_through_the_segments_that_no_peer_announces() {
+        assert_eq!(list_searches(1, true, 2), [[1, 2, 3], [4, 5, 1]]);
+    }
+
+    #[test]
+    fn holder_that_withholds_or_trickles_does_not_end_the_search() {
+        assert_eq!(list_searches(6, false, 4), [&[][..], &[], &[], &[0, 1, 2, 3]]);
+        assert_eq!(list_searches(6, true, 8).concat(), [0, 1]);
+    }
+}

@@ -252,6 +252,7 @@ impl Shares {
         gauge!("cassowary_disk_at_reserve").set(u8::from(status.is_at_reserve));
         if let Some(disk) = status.disk {
             gauge!("cassowary_disk_available_bytes").set(disk.space.available_bytes as f64);
+            gauge!("cassowary_disk_filling").set(u8::from(disk.is_urgent));
             gauge!("cassowary_disk_remaining_days").set(disk.get_remaining_days());
         }
     }

@@ -23,6 +23,7 @@ const ATTACKED_SEGMENT: Segment = 7;
 const ATTACKED_READ_COUNT: usize = 200;
 /// The fraction of the nodes that are being replaced at a time.
 const REPLACEMENT_DIVISOR: usize = 20;
+const SURVIVAL_TRIAL_COUNT: usize = 100;
 
 /// What a third of the identities claim. They have 30% of the stake, and withhold, trickle or forge every answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -80,8 +81,8 @@ pub struct ShareModelReport {
     pub dials_per_read: f64,
     /// The time in which each new or raised share was fetched.
     pub fetch_s: Distribution,
-    /// The segments that would be lost if only this percentage of the remaining honest nodes survived.
-    pub lost_counts_by_survival: Vec<(usize, usize)>,
+    /// For percentages of the nodes: how many random sets of so many honest survivors would lack a segment.
+    pub loss_counts_by_survival: Vec<(usize, usize)>,
 }
 
 impl fmt::Display for ShareModelReport {
@@ -109,8 +110,8 @@ impl fmt::Display for ShareModelReport {
         )?;
         write!(
             formatter,
-            "lost segments by the percentage of survivors: {:?}",
-            self.lost_counts_by_survival
+            "trials of {SURVIVAL_TRIAL_COUNT} with a loss, by the percentage of survivors: {:?}",
+            self.loss_counts_by_survival
         )
     }
 }
@@ -155,11 +156,15 @@ pub fn run_share_model(options: ShareModelOptions) -> ShareModelReport {
     let mut network = ShareNetwork::start(options);
     let fetch_s = Distribution::new(apply_disturbance(&mut network));
     let mut survivors = Vec::from_iter(network.iter_honest_indices());
-    survivors.shuffle(&mut network.random);
     let copies = network.count_copies(&survivors);
     let count_lost = |copies: &[f64]| copies.iter().filter(|count| **count < 1.0).count();
-    let lost_counts_by_survival = [20, 10, 5, 2, 1].map(|percent| {
-        (percent, count_lost(&network.count_copies(&survivors[..survivors.len() * percent / 100])))
+    let loss_counts_by_survival = [5, 2, 1].map(|percent| {
+        let has_loss = |_: &usize| {
+            let (sample, _) = survivors
+                .partial_shuffle(&mut network.random, options.nodes as usize * percent / 100);
+            count_lost(&network.count_copies(sample)) > 0
+        };
+        (percent, (0..SURVIVAL_TRIAL_COUNT).filter(has_loss).count())
     });
     let mut segments = Vec::from_iter(0..Segment::from(options.segments));
     segments.shuffle(&mut network.random);
@@ -177,7 +182,7 @@ pub fn run_share_model(options: ShareModelOptions) -> ShareModelReport {
         attacked_read_ms,
         dials_per_read,
         fetch_s,
-        lost_counts_by_survival: lost_counts_by_survival.into(),
+        loss_counts_by_survival: loss_counts_by_survival.into(),
     }
 }
 

@@ -1,0 +1,36 @@
+# Shares: when a default may delete
+
+## Problem
+
+Release 0.5.3 deleted every payload after 27 hours, on every node. The first fix kept them all, which is 410 GB a year on each of 10,000 nodes.
+A share by stake needs no coordinator, but its bound, exp(−64 h), assumes that the stake runs this release with default options, has independent seeds,
+has fetched its share and has free disk. Each assumption fails in some real network, and a follower that deletes by the bound alone then loses the last copy.
+
+## What breaks the bound, and the rule for each
+
+| Case | Rule | Rejected |
+| --- | --- | --- |
+| Stake still on 0.5.3 | No default deletes before the first archived slot. That is the first slot of version 2, which 0.5.3 cannot follow, so it needs no claim | Counting upgraded peers: claims are free, and say nothing about stake |
+| One or two validator nodes; stakers with `--history-share 0`, still fetching, or full | Two connected, listening peers must announce the segment | Stored addresses as evidence: they outlive their nodes. One peer: a network with one validator node would have one copy |
+| Two full nodes announce a segment to each other, and both delete it | A node never announces a segment that it may delete | The first draft announced whatever was stored. Found on paper before it ran; `full_node_never_announces_…` covers it |
+| A start without keys, or before the signer attaches | The stored share only rises. A new seed keeps everything until the first finalized state has given the stake | |
+| Data of 0.5.3, or a lost seed | Everything stored before the seed is inherited, until its retention is lowered | Fetching the share and deleting the rest: an upgrade would delete |
+| A copied data directory. A hundred clones with 0.5% each would all hold the same half | The seed belongs to the identity under which it first had stake | Inodes: block-level snapshots keep them. A peer that claims the same seed: forgeable, and it would fill the disk. Any other identity: a start without keys would double the share |
+| The schedule's slot is raised later | Earlier payloads become inherited | |
+
+The announcements are forgeable, so they are only a further necessary condition. An attacker who forges them gets back the plain bound.
+
+An explicit number deletes without those conditions, since operators use it to free a disk. It still keeps the share.
+
+## Smaller choices
+
+- **A segment is one chunk.** A follower has 160 ± 13 of a year's 10,265 segments, so three standard deviations are 24% of its share. Periods would give 5 ± 2.2.
+  Payload files had 1,024 slots. Punching holes in them would need free space on btrfs, would return as damage after a power loss, and leaves the apparent size four times too large, so they now have 256.
+- **The rank is SplitMix64, not SHA-256.** A hostile node can claim any share, so unpredictability buys nothing, and a search ranks up to 8,192 records on the network thread.
+- **`--history-slots` has no effect.** F191, K29 and F31 all needed a network in which it had cut off what others need. A floor of 2,048 epochs under it would have left F31's edge.
+  Test networks keep the limit, because 116 nodes that each backfill a million slots would change every benchmark.
+- **The reserve declines only payloads.** Blocks are 1% of the bytes, and replays need them. If every holder is full, all keep growing: splitting new segments among full nodes by rank would
+  delay that, but lets a node delete what nobody announces.
+- **Days left** come from the volume's free space over the last day, less downloads. A model of the share's growth would know the rate at once, but misses surplus that piles up and other programs.
+  In the first 27 hours the retention fills, so the rate is up to 50 times too high, and a disk with under 9 GB above its reserve warns.
+- **The scrub** read everything at each start, which is hours for a whole share. It now reads the newest 256 MiB, and goes on from a random slot, so that frequent restarts do not hide the oldest data.
