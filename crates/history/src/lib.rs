@@ -3,7 +3,9 @@
 pub mod backfill;
 pub mod checkpoint;
 mod compression;
+pub mod download;
 mod format;
 pub mod messages;
+mod recent_bytes;
 
 pub use format::*;

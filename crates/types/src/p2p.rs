@@ -259,8 +259,10 @@ pub struct LinkLoad {
     pub is_download_capped: bool,
 }
 
-/// The interval of `NetworkEvent::ResponseProgress`.
-pub const RESPONSE_PROGRESS_BYTES: usize = 64 * 1024;
+/// The least time between a request and its first `NetworkEvent::ResponseProgress`, and between two of them.
+/// The interval grows to a quarter of the request's age, up to `MAX_PROGRESS_INTERVAL`.
+pub const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(40);
+pub const MAX_PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub enum NetworkEvent {
@@ -291,7 +293,7 @@ pub enum NetworkEvent {
         peer: PeerId,
         result: Result<Bytes, RequestError>,
     },
-    /// The live channel gets one for each `RESPONSE_PROGRESS_BYTES` of an incomplete response.
+    /// Further bytes of an incomplete response have arrived. A channel with a backlog gets none.
     ResponseProgress {
         id: RequestId,
         /// The total so far. The bytes are not verified.

@@ -51,6 +51,11 @@ impl PayloadHeader {
         })
     }
 
+    /// Returns the bytes under each piece root, for transactions of `transaction_bytes`.
+    pub fn get_piece_bytes(transaction_bytes: u64) -> usize {
+        PLAIN_SHARD_BYTES << compute_branch_depth(transaction_bytes)
+    }
+
     /// Returns the length of a shard's branch.
     pub fn get_branch_depth(&self) -> usize {
         compute_branch_depth(self.transaction_bytes)
@@ -58,7 +63,7 @@ impl PayloadHeader {
 
     /// Returns whether the fields agree with each other.
     pub fn is_well_formed(&self) -> bool {
-        let piece_bytes = (PLAIN_SHARD_BYTES as u64) << self.get_branch_depth();
+        let piece_bytes = Self::get_piece_bytes(self.transaction_bytes) as u64;
         self.envelope.message.payload.transactions.is_empty()
             && self.transaction_bytes <= MAX_PAYLOAD_BYTES as u64
             && self.transaction_bytes.div_ceil(piece_bytes) == self.piece_roots.len() as u64

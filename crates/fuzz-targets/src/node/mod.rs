@@ -9,7 +9,9 @@ use cassowary_protocol::{Chain, MAX_PENDING_BYTES, Node};
 use cassowary_state::{ChainBuilder, derive_secret_key};
 use cassowary_storage::{ChainStore, KeyStore, MemoryDisk, ValidatorKey};
 use cassowary_types::p2p::*;
-use cassowary_types::{Checkpoint, Decode, Encode, PayloadStatus, Root, Slot, Timestamp};
+use cassowary_types::{
+    Checkpoint, Decode, Encode, PayloadHeader, PayloadStatus, Root, Slot, Timestamp,
+};
 
 use self::forger::Forger;
 use crate::Input;
@@ -168,7 +170,7 @@ impl Harness {
     }
 
     fn draw_request(&self, input: &mut Input) -> ChainRequest {
-        match input.draw_index(5) {
+        match input.draw_index(7) {
             0 => ChainRequest::Blocks(BlocksRequest {
                 max_count: input.vary(64),
                 target: self.forger.draw_root(input),
@@ -176,6 +178,11 @@ impl Harness {
             }),
             1 => ChainRequest::Payloads(self.forger.draw_roots(input)),
             2 => ChainRequest::Votes((0..3).map(|_| input.vary(self.get_slot())).collect()),
+            3 => ChainRequest::WholePayloads(self.forger.draw_roots(input)),
+            4 => ChainRequest::PayloadPiece(PayloadPieceRequest {
+                root: self.forger.draw_root(input),
+                index: input.vary(0) as u32,
+            }),
             _ => ChainRequest::Status(self.draw_status(input)),
         }
     }
@@ -185,12 +192,19 @@ impl Harness {
         let decoded = ChainRequest::from_ssz_bytes(&request.body);
         match decoded.ok().filter(|_| request.service == Service::Chain) {
             Some(ChainRequest::Status(_)) => self.draw_status(input).as_ssz_bytes(),
-            Some(ChainRequest::Payloads(roots)) => {
+            Some(ChainRequest::Payloads(roots) | ChainRequest::WholePayloads(roots)) => {
+                let draw_entry =
+                    |envelope: Vec<u8>| match PayloadHeader::from_envelope_bytes(&envelope) {
+                        Some(header) if input.draw_rare() => Body::from(header.as_ssz_bytes()),
+                        _ => Body::from(envelope),
+                    };
                 let payloads = blocks.filter(|built| roots.contains(&built.root));
-                payloads
-                    .map(|built| Body::from(built.envelope.encode()))
-                    .collect::<Vec<_>>()
-                    .as_ssz_bytes()
+                let envelopes = payloads.map(|built| built.envelope.encode());
+                envelopes.map(draw_entry).collect::<Vec<_>>().as_ssz_bytes()
+            }
+            Some(ChainRequest::PayloadPiece(piece)) => {
+                let payloads = blocks.filter(|built| built.root == piece.root);
+                payloads.flat_map(|it| it.envelope.message.payload.transactions.to_vec()).collect()
             }
             Some(ChainRequest::Votes(slots)) => {
                 let create_list = |vote: Vec<u8>| vec![vote.into()].try_into().unwrap_or_default();

@@ -12,7 +12,6 @@ pub mod limits;
 mod load;
 mod peer;
 mod probes;
-mod recent_bytes;
 mod scheduler;
 mod selection;
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cassowary_types::Timestamp;
 
 use super::limits::{IDLE_QUEUEING_DELAY, MAX_REQUESTS, MIN_WINDOW, TARGET_QUEUEING_DELAY};
-use super::recent_bytes::RecentBytes;
+use crate::recent_bytes::RecentBytes;
 
 /// The changes for each `LinkLoad`. A decrease acts only as responses end, so all are small.
 const RECOVERY_FACTOR: f64 = 1.2;

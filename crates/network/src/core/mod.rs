@@ -295,10 +295,9 @@ impl NetworkCore {
                 TransportEvent::ResponseEnded { stream, is_delivered } => {
                     self.handle_response_end((connection, stream), is_delivered);
                 }
-                TransportEvent::ResponseProgress { id, received_bytes } => self.push_event(
-                    ChannelId::Live,
-                    NetworkEvent::ResponseProgress { id, received_bytes },
-                ),
+                TransportEvent::ResponseProgress { channel, id, received_bytes } => {
+                    self.report_progress(channel, id, received_bytes);
+                }
                 TransportEvent::Response { peer, channel, id, result } => {
                     self.handle_response(channel, id, peer, result);
                 }

@@ -156,6 +156,18 @@ impl NetworkCore {
         }
     }
 
+    pub(super) fn report_progress(
+        &mut self,
+        channel: ChannelId,
+        id: RequestId,
+        received_bytes: usize,
+    ) {
+        // Reports would otherwise pile up in a stopped channel.
+        if self.backlogs[channel as usize].count_control_events() < MAX_INBOUND_REQUESTS / 4 {
+            self.push_event(channel, NetworkEvent::ResponseProgress { id, received_bytes });
+        }
+    }
+
     pub(super) fn cancel_request(&mut self, channel: ChannelId, id: RequestId) {
         if self.transport.cancel_request(channel, id) {
             self.requests.remove_outbound_request(channel, id);

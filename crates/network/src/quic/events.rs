@@ -56,6 +56,7 @@ pub enum TransportEvent {
     },
     /// See `NetworkEvent::ResponseProgress`.
     ResponseProgress {
+        channel: ChannelId,
         id: RequestId,
         received_bytes: usize,
     },

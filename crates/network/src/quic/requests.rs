@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use cassowary_types::p2p::{RESPONSE_PROGRESS_BYTES, Refusal, RequestError, RequestId};
+use cassowary_types::p2p::{
+    MAX_PROGRESS_INTERVAL, MIN_PROGRESS_INTERVAL, Refusal, RequestError, RequestId,
+};
 use quinn_proto::{Dir, StreamId};
 
 use super::Transport;
@@ -35,6 +37,8 @@ struct OpenRequest {
     request: Request,
     reader: RecordReader,
     received_bytes: usize,
+    start_time: Instant,
+    next_report_time: Instant,
     /// `None` while the response waits for the download limit.
     deadline: Option<Instant>,
 }
@@ -82,8 +86,15 @@ impl Connection {
                 && let Some((request, _)) = waiting.pop_front()
             {
                 self.sender.push_message(Queue::Repair, stream, request.record.clone());
-                let (reader, deadline) = (RecordReader::default(), Some(now + request.timeout));
-                open.insert(stream, OpenRequest { request, reader, received_bytes: 0, deadline });
+                let open_request = OpenRequest {
+                    reader: RecordReader::default(),
+                    received_bytes: 0,
+                    start_time: now,
+                    next_report_time: now + MIN_PROGRESS_INTERVAL,
+                    deadline: Some(now + request.timeout),
+                    request,
+                };
+                open.insert(stream, open_request);
             }
         }
     }
@@ -134,7 +145,6 @@ impl Connection {
         let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };
         let (byte_count, end) = read_stream(&mut self.quic, stream, &mut open.reader, limit);
         let step_count = open.received_bytes / MIN_PROGRESS_BYTES;
-        let report_count = open.received_bytes / RESPONSE_PROGRESS_BYTES;
         open.received_bytes = open.received_bytes.saturating_add(byte_count);
         let has_progress = open.received_bytes / MIN_PROGRESS_BYTES > step_count;
         if has_progress || open.deadline.is_none() || end == ReadEnd::Finished {
@@ -170,11 +180,17 @@ impl Connection {
             }
             (_, ReadEnd::Reset) => Err(Refusal::Busy.into()),
             (_, ReadEnd::Blocked) => {
-                let (id, received_bytes) = (open.request.id, open.received_bytes);
-                if open.request.channel == ChannelId::Live
-                    && received_bytes / RESPONSE_PROGRESS_BYTES > report_count
-                {
-                    let event = TransportEvent::ResponseProgress { id, received_bytes };
+                if has_progress && open.next_report_time <= now {
+                    let interval = now.saturating_duration_since(open.start_time).mul_f64(0.25);
+                    let interval = interval.clamp(MIN_PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
+                    open.next_report_time = now.checked_add(interval).unwrap_or(now);
+                    let (Request { channel, id, .. }, received_bytes) =
+                        (&open.request, open.received_bytes);
+                    let event = TransportEvent::ResponseProgress {
+                        channel: *channel,
+                        id: *id,
+                        received_bytes,
+                    };
                     events.push_back((self.id, event));
                 }
                 return (byte_count, false);

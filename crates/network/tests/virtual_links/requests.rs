@@ -41,19 +41,24 @@ fn queued_transfers_outlast_their_timeout_on_a_slow_link() {
 }
 
 #[test]
-fn only_the_live_channel_gets_the_progress_of_a_response() {
-    for (channel, expected_count) in [(ChannelId::Live, 16), (ChannelId::History, 0)] {
+fn channel_gets_the_progress_of_its_response_at_a_bounded_rate() {
+    for channel in [ChannelId::Live, ChannelId::History] {
         let mut network = TestNetwork::connect([AccessLink::SLOW_HOME; 2], 1);
-        let request = create_request(1, 0, Service::Chain, 33 * RESPONSE_PROGRESS_BYTES / 2);
+        let request = create_request(1, 0, Service::Chain, 8 << 20);
         network.send_command(1, channel, NetworkCommand::Request(request));
         network.run_for(10 * SECOND);
-        let steps = network.nodes[1].events.iter().filter_map(|(_, event)| match event {
+        let reports = network.nodes[1].events.iter().filter_map(|(time, event)| match event {
             NetworkEvent::ResponseProgress { id: RequestId(1), received_bytes } => {
-                Some(received_bytes / RESPONSE_PROGRESS_BYTES)
+                Some((*time, *received_bytes))
             }
             _ => None,
         });
-        assert_eq!(Vec::from_iter(steps), Vec::from_iter(1..=expected_count));
+        let reports = Vec::from_iter(reports);
+        assert!(reports.last().is_some_and(|(_, bytes)| *bytes > 7 << 20), "{reports:?}");
+        for [(time, bytes), (next_time, next_bytes)] in reports.array_windows() {
+            let intervals = MIN_PROGRESS_INTERVAL..2 * MAX_PROGRESS_INTERVAL;
+            assert!(bytes < next_bytes && intervals.contains(&(*next_time - *time)), "{reports:?}");
+        }
     }
 }
 

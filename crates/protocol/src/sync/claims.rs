@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cassowary_history::download::Selection;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::FinalizedBlocksRequest;
 use cassowary_types::{Epoch, Root, Slot, get_start_slot};
@@ -10,7 +11,6 @@ use super::fetch_class::{FetchClass, Subject};
 use super::history_gap::GapProof;
 use super::limits::*;
 use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, get_short_id, summarize_votes};
-use super::scheduler::Offer;
 use super::start_search::{Probe, StartSearch};
 use crate::chain::{Chain, MissingPayload};
 use crate::import::Importer;
@@ -170,7 +170,7 @@ impl Claims {
         Some(key.1)
     }
 
-    pub fn find_offer(&mut self, query: &Query, importer: &mut Importer) -> Offer {
+    pub fn find_offer(&mut self, query: &Query, importer: &mut Importer) -> Selection<Subject> {
         let (chain, finalized) = (&importer.chain, self.status.finalized);
         // The peer's own chain can need that block, so this request waits for no other.
         if query.class == FetchClass::OtherBlocks
@@ -178,7 +178,7 @@ impl Claims {
         {
             let parent = chain.get_store().get_slot_and_parent(target);
             let known_roots = Vec::from_iter(parent.map(|(_, parent_root)| parent_root));
-            return Offer::Available(Subject::Blocks(BlocksRequest {
+            return Selection::Request(Subject::Blocks(BlocksRequest {
                 target,
                 known_roots,
                 max_count: 1,
@@ -193,17 +193,17 @@ impl Claims {
             .filter(|head| is_missing(*head, chain))
             .filter(|_| !self.failed_classes.contains(&FetchClass::HeadBlocks));
         match (query.class, missing_head) {
-            _ if self.failed_classes.contains(&query.class) => Offer::Exhausted,
+            _ if self.failed_classes.contains(&query.class) => Selection::Exhausted,
             (FetchClass::HeadBlocks, _) if is_far_ahead => {
                 self.offer_finalized_blocks(query, chain)
             }
             (FetchClass::HeadBlocks, Some(head)) if query.needs_blocks(head.slot) => {
-                Offer::Available(self.build_blocks_request(head, query, chain))
+                Selection::Request(self.build_blocks_request(head, query, chain))
             }
-            (FetchClass::HeadBlocks, None) => Offer::Exhausted,
+            (FetchClass::HeadBlocks, None) => Selection::Exhausted,
             // All else that a status names depends on the chain of its head.
-            (_, Some(_)) => Offer::Blocked,
-            _ if is_far_ahead => Offer::Blocked,
+            (_, Some(_)) => Selection::Blocked,
+            _ if is_far_ahead => Selection::Blocked,
             (FetchClass::OtherBlocks, None) => {
                 self.block_targets.retain(|target| is_missing(*target, chain));
                 let is_reserved = |target: &&Leaf| {
@@ -229,10 +229,10 @@ impl Claims {
         }
     }
 
-    fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Offer {
+    fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Selection<Subject> {
         let end_slot = get_start_slot(self.status.finalized.epoch);
         if !query.needs_blocks(end_slot) {
-            return Offer::Blocked;
+            return Selection::Blocked;
         }
         let shared_block = query.last_block.filter(|_| !self.is_on_other_chain);
         let last_slot = [self.last_blocks[query.class as usize], shared_block]
@@ -243,7 +243,7 @@ impl Claims {
         let (start_slot, max_count) = match (probe, self.status.leaves.first()) {
             (Some(Probe::FinalizedBlocks { start_slot }), _) => (start_slot, PROBE_BLOCK_COUNT),
             (Some(Probe::HeadBlocks), Some(head)) => {
-                return Offer::Available(Subject::Blocks(BlocksRequest {
+                return Selection::Request(Subject::Blocks(BlocksRequest {
                     target: head.root,
                     known_roots: Vec::new(),
                     max_count: GAP_PROOF_BLOCK_COUNT,
@@ -251,7 +251,10 @@ impl Claims {
             }
             _ => (last_slot + 1, query.max_count as u64),
         };
-        Offer::Available(Subject::FinalizedBlocks(FinalizedBlocksRequest { start_slot, max_count }))
+        Selection::Request(Subject::FinalizedBlocks(FinalizedBlocksRequest {
+            start_slot,
+            max_count,
+        }))
     }
 
     /// Names held blocks densely from the target's slot and sparsely towards the finalized block.
@@ -300,14 +303,14 @@ impl Claims {
     }
 
     /// A payload that a child builds on may have reached the peer since its status.
-    fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Offer {
+    fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Selection<Subject> {
         // The search would pass over every payload that `FetchClass::HeadPayloads` has yet to fetch.
         if !self.failed_classes.contains(&FetchClass::HeadPayloads)
             && let Some(payload) = chain.iter_needed_payloads().nth(MAX_HEAD_PAYLOAD_BACKLOG)
             && self.is_payload_implied(&payload, chain)
         {
             // The next status renews the offer. A blocked one would repeat this lookup in each poll.
-            return Offer::Exhausted;
+            return Selection::Exhausted;
         }
         // Without a block that finalizes the peer's checkpoint, its chain connects only through payloads.
         let has_proof = chain.has_finality_proof(self.status.finalized.epoch);
@@ -325,13 +328,13 @@ impl Claims {
         );
         let offer = offer_payloads(payloads, query);
         self.is_payload_search_unfinished =
-            matches!(&offer, Offer::Available(it) if it.count_items() == query.max_count);
+            matches!(&offer, Selection::Request(it) if it.count_items() == query.max_count);
         offer
     }
 
     /// A peer with fewer signers fetches from this node first, and then has at least as many. If its
     /// digest is the same two slots later, a limit has dropped those votes, and it may still have others.
-    fn offer_votes(&mut self, query: &Query, importer: &mut Importer) -> Offer {
+    fn offer_votes(&mut self, query: &Query, importer: &mut Importer) -> Selection<Subject> {
         let Importer { chain, pools, .. } = importer;
         let (own_summaries, clock_slot) = (summarize_votes(pools, chain), self.status.clock_slot);
         self.status.votes.retain(|summary| {
@@ -361,7 +364,10 @@ pub fn is_missing(block: Leaf, chain: &Chain) -> bool {
     block.slot > get_start_slot(chain.get_finalized().epoch) && !chain.has_block(block.root)
 }
 
-fn offer_payloads(payloads: impl Iterator<Item = MissingPayload>, query: &Query) -> Offer {
+fn offer_payloads(
+    payloads: impl Iterator<Item = MissingPayload>,
+    query: &Query,
+) -> Selection<Subject> {
     let is_reserved = |root: &Root| {
         (query.reserved.iter()).any(|it| matches!(it, Subject::Payloads(it) if it.contains(root)))
     };
@@ -373,11 +379,11 @@ fn offer_items<Item>(
     is_reserved: impl Fn(&Item) -> bool,
     max_count: usize,
     create_subject: impl Fn(Vec<Item>) -> Subject,
-) -> Offer {
+) -> Selection<Subject> {
     let mut items = items.peekable();
     if items.peek().is_none() {
-        return Offer::Exhausted;
+        return Selection::Exhausted;
     }
     let items: Vec<Item> = items.filter(|item| !is_reserved(item)).take(max_count).collect();
-    if items.is_empty() { Offer::Blocked } else { Offer::Available(create_subject(items)) }
+    if items.is_empty() { Selection::Blocked } else { Selection::Request(create_subject(items)) }
 }

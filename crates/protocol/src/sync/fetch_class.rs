@@ -2,11 +2,14 @@
 
 use std::ops::RangeInclusive;
 
+use cassowary_history::download::{MAX_PIECE_RESPONSE_BYTES, TrackerOptions, Urgency};
+use cassowary_types::memory::PoolLimit;
 use cassowary_types::p2p::{FinalizedBlocksRequest, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, Service};
 use cassowary_types::{Encode, Root, Slot};
 
 use super::limits::*;
-use super::messages::{BlocksRequest, ChainRequest};
+use super::messages::{BlocksRequest, ChainRequest, PayloadPieceRequest};
+use super::requester::Requester;
 
 /// Each class has its own requests and its own record of each peer. Equivocators can add forks
 /// without end, and so delay only the last two classes.
@@ -27,9 +30,33 @@ impl FetchClass {
     pub const ALL: [Self; 5] =
         [Self::HeadBlocks, Self::HeadPayloads, Self::Votes, Self::OtherBlocks, Self::OtherPayloads];
 
-    /// Returns the limit of the class's fetches in flight that are not overdue.
-    pub fn get_max_fetch_count(self) -> usize {
-        if self == Self::HeadPayloads { 4 } else { 1 }
+    pub fn get_tracker_options(self, requester: &mut Requester) -> TrackerOptions {
+        let (max_active_count, max_response_bytes) = match self {
+            Self::HeadBlocks => (1, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES),
+            Self::HeadPayloads => (4, MAX_PIECE_RESPONSE_BYTES),
+            Self::Votes => (1, MAX_RESPONSE_BYTES),
+            Self::OtherBlocks => (1, MAX_BLOCKS_RESPONSE_BYTES),
+            Self::OtherPayloads => (1, MAX_PIECE_RESPONSE_BYTES),
+        };
+        TrackerOptions {
+            urgency: Urgency::CatchUp,
+            min_delay: requester.get_retry_delay(),
+            max_active_count,
+            max_request_count: MAX_FETCH_COUNT,
+            max_response_bytes,
+            // The guarantee holds the largest response, and a trial beside it.
+            pool: PoolLimit {
+                guaranteed_bytes: MAX_RESPONSE_BYTES + max_response_bytes,
+                max_bytes: MAX_FETCH_COUNT * MAX_RESPONSE_BYTES,
+            },
+            download_mbit_s: None,
+            seed: requester.draw_jitter(usize::MAX) as u64,
+        }
+    }
+
+    /// Returns the limit of the large payloads whose pieces are collected at a time.
+    pub fn get_max_assembly_count(self) -> usize {
+        if self == Self::HeadPayloads { MAX_FETCH_COUNT } else { 1 }
     }
 
     /// Returns the range of the number of items that one request may name.
@@ -55,15 +82,36 @@ pub enum Subject {
     FinalizedBlocks(FinalizedBlocksRequest),
     Blocks(BlocksRequest),
     Payloads(Vec<Root>),
+    PayloadPiece(PayloadPieceRequest),
     Votes(Vec<Slot>),
 }
 
 impl Subject {
+    pub fn new_piece(root: Root, index: u32) -> Self {
+        Self::PayloadPiece(PayloadPieceRequest { root, index })
+    }
+
+    pub fn get_first_payload(&self) -> Option<Root> {
+        match self {
+            Self::Payloads(roots) => roots.first().copied(),
+            Self::PayloadPiece(piece) => Some(piece.root),
+            _ => None,
+        }
+    }
+
+    /// Two requests of a class for blocks or votes are taken to ask for the same ones.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::PayloadPiece(piece), Self::PayloadPiece(other)) => piece == other,
+            _ => self.get_first_payload() == other.get_first_payload(),
+        }
+    }
+
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::FinalizedBlocks(_) => "finalized_blocks",
             Self::Blocks(_) => "blocks",
-            Self::Payloads(_) => "payloads",
+            Self::Payloads(_) | Self::PayloadPiece(_) => "payloads",
             Self::Votes(_) => "votes",
         }
     }
@@ -74,21 +122,28 @@ impl Subject {
             Self::FinalizedBlocks(request) => request.max_count as usize,
             Self::Blocks(request) => request.max_count as usize,
             Self::Payloads(roots) => roots.len(),
+            Self::PayloadPiece(_) => 1,
             Self::Votes(slots) => slots.len(),
         }
     }
 
     /// Returns the service, the body and the response limit of the request.
-    pub fn encode_request(&self) -> (Service, Vec<u8>, usize) {
-        let request = match self.clone() {
+    pub fn encode_request(&self, is_legacy: bool) -> (Service, Vec<u8>, usize) {
+        let (request, max_bytes) = match self.clone() {
             Self::FinalizedBlocks(request) => {
                 let body = request.as_ssz_bytes();
                 return (Service::FinalizedBlocks, body, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES);
             }
-            Self::Blocks(request) => ChainRequest::Blocks(request),
-            Self::Payloads(roots) => ChainRequest::Payloads(roots),
-            Self::Votes(slots) => ChainRequest::Votes(slots),
+            Self::Blocks(request) => (ChainRequest::Blocks(request), MAX_BLOCKS_RESPONSE_BYTES),
+            Self::Payloads(roots) if is_legacy => {
+                (ChainRequest::WholePayloads(roots), MAX_RESPONSE_BYTES)
+            }
+            Self::Payloads(roots) => (ChainRequest::Payloads(roots), MAX_PIECE_RESPONSE_BYTES),
+            Self::PayloadPiece(piece) => {
+                (ChainRequest::PayloadPiece(piece), MAX_PIECE_RESPONSE_BYTES)
+            }
+            Self::Votes(slots) => (ChainRequest::Votes(slots), MAX_RESPONSE_BYTES),
         };
-        (Service::Chain, request.as_ssz_bytes(), MAX_RESPONSE_BYTES)
+        (Service::Chain, request.as_ssz_bytes(), max_bytes)
     }
 }

@@ -8,9 +8,9 @@ use cassowary_types::{Decode, SignedBeaconBlock, Slot, Timestamp, TreeHash, get_
 use super::Sync;
 use super::claims::is_missing;
 use super::fetch_class::{FetchClass, Subject};
+use super::fetches::Fetch;
 use super::messages::{Body, Leaf};
 use super::responses::Failure;
-use super::scheduler::Fetch;
 use crate::chain::Chain;
 use crate::readiness::find_majority_block;
 

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use cassowary_types::constants::MAX_PAYLOAD_BYTES;
-use cassowary_types::memory::PoolLimit;
+use cassowary_types::constants::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES};
 
 pub const MAX_STATUS_LEAF_COUNT: usize = 64;
 /// If a node has more leaves, its answers to one peer list the older ones in pages of this size.
@@ -28,6 +27,8 @@ pub const MAX_PAYLOADS_PER_REQUEST: usize = 64;
 pub const MAX_VOTE_SLOTS_PER_REQUEST: usize = 16;
 /// A server adds no further item to a response of this size.
 pub const RESPONSE_TARGET_BYTES: usize = 1024 * 1024;
+pub const MAX_BLOCKS_RESPONSE_BYTES: usize = RESPONSE_TARGET_BYTES + MAX_BLOCK_BYTES + 64 * 1024;
+/// Of votes, and of the whole payloads that 0.5.3 peers send.
 pub const MAX_RESPONSE_BYTES: usize = RESPONSE_TARGET_BYTES + MAX_PAYLOAD_BYTES + 64 * 1024;
 
 /// Block roots, other than its head, that wait to be fetched from one peer.
@@ -38,15 +39,8 @@ pub const MAX_UNAVAILABLE_PAYLOADS_PER_PEER: usize = 4096;
 pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
 /// A peer is not searched for other payloads while its head builds on more missing ones than this.
 pub const MAX_HEAD_PAYLOAD_BACKLOG: usize = 256;
-/// Fetches in flight, overdue ones included. Each may buffer `MAX_RESPONSE_BYTES`.
+/// Fetches of one class in flight, overdue ones included and trials not.
 pub const MAX_FETCH_COUNT: usize = 8;
-/// A duplicate fetch that has received more is not cancelled in favour of its original.
-pub const MAX_DISCARDED_DUPLICATE_BYTES: usize = MAX_PAYLOAD_BYTES / 4;
-/// Fewer fetches run when memory is short.
-pub const FETCH_POOL: PoolLimit = PoolLimit {
-    guaranteed_bytes: 2 * MAX_RESPONSE_BYTES,
-    max_bytes: MAX_FETCH_COUNT * MAX_RESPONSE_BYTES,
-};
 /// A request fails after a slot without progress, and no sooner than this.
 pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 

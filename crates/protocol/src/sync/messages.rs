@@ -22,10 +22,20 @@ pub enum ChainRequest {
     Status(Status),
     /// Answered with a list of blocks, oldest first.
     Blocks(BlocksRequest),
-    /// Block roots. Answered with a list of those payloads that the server stores.
-    Payloads(Vec<Root>),
+    /// The form of `Payloads` that release 0.5.3 has. The answer has no header.
+    WholePayloads(Vec<Root>),
     /// Distinct slots. Answered with a list of `SlotVotes` for a prefix of them.
     Votes(Vec<Slot>),
+    /// Block roots. Answered with a list of `PayloadEntry` for the first of those that the server stores.
+    Payloads(Vec<Root>),
+    /// Answered with the bytes of the piece.
+    PayloadPiece(PayloadPieceRequest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PayloadPieceRequest {
+    pub root: Root,
+    pub index: u32,
 }
 
 /// What a node holds, in enough detail for a peer to fetch what it lacks.
@@ -140,7 +150,10 @@ impl ChainRequest {
                 request.known_roots.len() <= MAX_KNOWN_ROOT_COUNT
                     && request.max_count <= MAX_BLOCKS_PER_REQUEST as u64
             }
-            Self::Payloads(roots) => roots.len() <= MAX_PAYLOADS_PER_REQUEST,
+            Self::Payloads(roots) | Self::WholePayloads(roots) => {
+                roots.len() <= MAX_PAYLOADS_PER_REQUEST
+            }
+            Self::PayloadPiece(_) => true,
             // Each recent slot costs the head thread a merge of its aggregates.
             Self::Votes(slots) => {
                 slots.len() <= MAX_VOTE_SLOTS_PER_REQUEST

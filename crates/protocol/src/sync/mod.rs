@@ -1,19 +1,18 @@
 //! How a node gets what gossip has not delivered, after a lost message as after a week offline.
 //!
 //! `exchange` trades statuses with peers. `claims` compares a peer's status with the chain, and
-//! yields requests by `class`. `scheduler` decides which peer's request is sent, `responses` imports
+//! yields requests by `class`. `fetches` decides which peer's request is sent, `responses` imports
 //! the result, and `server` answers the same requests from others.
 
 mod claims;
 mod exchange;
 mod fetch_class;
+mod fetches;
 mod history_gap;
 pub mod limits;
 pub mod messages;
-mod progress;
 mod requester;
 mod responses;
-mod scheduler;
 mod server;
 mod start_search;
 mod step_size;
@@ -25,6 +24,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_history::download::Selection;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp};
@@ -32,11 +32,11 @@ use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestam
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
 use self::fetch_class::{FetchClass, Subject};
+use self::fetches::Fetches;
 use self::history_gap::HistoryGap;
 use self::messages::{ChainRequest, Leaf, Status};
 use self::requester::Requester;
 use self::responses::BlockResponse;
-use self::scheduler::{Offer, Scheduler};
 use self::server::{InboundRequest, Server};
 use self::step_size::StepSize;
 use self::vote_response::VoteResponse;
@@ -54,7 +54,7 @@ const PAYLOAD_SEARCH_PEER_COUNT: usize = 3;
 pub(crate) struct Sync {
     claims: BTreeMap<PeerId, Claims>,
     exchange: Exchange,
-    scheduler: Scheduler,
+    fetches: Fetches,
     requester: Requester,
     server: Server,
     block_responses: VecDeque<BlockResponse>,
@@ -79,11 +79,11 @@ pub(crate) struct Sync {
 
 impl Sync {
     pub fn new(config: NetworkConfig, now: Timestamp) -> Self {
-        let requester = Requester::new(config.get_slot_duration(), now);
+        let mut requester = Requester::new(config.get_slot_duration(), now);
         Self {
             claims: BTreeMap::new(),
             exchange: Exchange::new(config, now),
-            scheduler: Scheduler::new(requester.get_retry_delay()),
+            fetches: Fetches::new(&mut requester),
             requester,
             server: Server::new(),
             block_responses: VecDeque::new(),
@@ -163,7 +163,7 @@ impl Sync {
     pub fn remove_peer(&mut self, peer: PeerId, context: &mut Context) {
         self.claims.remove(&peer);
         self.exchange.remove_peer(peer);
-        self.scheduler.remove_peer(peer);
+        self.fetches.remove_peer(peer, context.now);
         self.server.remove_peer(peer, context);
     }
 
@@ -203,7 +203,7 @@ impl Sync {
         received_bytes: usize,
         now: Timestamp,
     ) {
-        self.scheduler.record_progress(id, received_bytes, now);
+        self.fetches.iter_trackers().for_each(|it| it.handle_progress(id, received_bytes, now));
     }
 
     pub fn handle_response(
@@ -213,7 +213,8 @@ impl Sync {
         importer: &mut Importer,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        if let Some(fetch) = self.scheduler.finish_fetch(id, result.as_ref().err(), context.now) {
+        let byte_count = result.as_ref().map_or(0, Bytes::len);
+        if let Some(fetch) = self.fetches.handle_response(id, byte_count, context.now) {
             return self.handle_fetch_response(fetch, result, importer, context);
         }
         if let Some(round_trip) = self.exchange.finish_request(
@@ -274,7 +275,7 @@ impl Sync {
             self.exchange.record_status(peer, context.now);
             FetchClass::ALL
                 .into_iter()
-                .for_each(|class| self.scheduler.add_offer(peer, class, round_trip));
+                .for_each(|class| self.fetches.add_offer(peer, class, round_trip, context.now));
         }
     }
 
@@ -307,6 +308,14 @@ impl Sync {
                 let read = server::prepare_payload_read(&importer.chain, roots);
                 return self.server.begin_read(request, read);
             }
+            ChainRequest::PayloadPiece(piece) => {
+                let read = server::prepare_piece_read(&importer.chain, *piece);
+                return self.server.begin_read(request, read);
+            }
+            ChainRequest::WholePayloads(roots) => {
+                let read = server::prepare_whole_payload_read(&importer.chain, roots);
+                return self.server.begin_read(request, read);
+            }
             ChainRequest::Votes(slots) => {
                 let mut new_cursors = Default::default();
                 let claims = self.claims.get_mut(&request.peer);
@@ -325,7 +334,7 @@ impl Sync {
                     if let Some(claims) = self.claims.get_mut(&holder) {
                         claims.add_block_target(Leaf { slot: Slot::MAX, root }, &importer.chain);
                         let round_trip = self.exchange.estimate_round_trip(holder, now);
-                        self.scheduler.add_offer(holder, FetchClass::OtherBlocks, round_trip);
+                        self.fetches.add_offer(holder, FetchClass::OtherBlocks, round_trip, now);
                     }
                 }
                 Missing::Payload { sender } => {
@@ -336,7 +345,7 @@ impl Sync {
                         let Some(claims) = self.claims.get_mut(&peer) else { continue };
                         claims.resume_payload_search();
                         let round_trip = self.exchange.estimate_round_trip(peer, now);
-                        self.scheduler.add_offer(peer, FetchClass::OtherPayloads, round_trip);
+                        self.fetches.add_offer(peer, FetchClass::OtherPayloads, round_trip, now);
                     }
                 }
             }
@@ -362,7 +371,7 @@ impl Sync {
         let (head, has_fetched_votes) =
             (importer.chain.get_head(), std::mem::take(&mut self.has_fetched_votes));
         if self.head.replace(head) != Some(head) {
-            self.scheduler.invalidate_offers();
+            self.fetches.invalidate_offers();
             // Other votes are left to the regular exchange. Most were lost only on the way to this node.
             if has_fetched_votes {
                 self.exchange.request_announcement(context.now);
@@ -371,14 +380,15 @@ impl Sync {
         // The next poll sees the head that these votes yield.
         self.import_queued_votes(importer, context)?;
         let chain = &importer.chain;
-        let has_payload = |root| chain.has_payload(root) || chain.is_payload_unsynced(root);
-        self.scheduler.cancel_obsolete_fetches(has_payload, &mut self.requester, context);
+        let is_missing =
+            |root| chain.get_missing_payload(root).is_some() && !chain.is_payload_unsynced(root);
+        self.fetches.cancel_obsolete_fetches(is_missing, context.now);
         let find_offer = |peer, class, max_count, reserved: &[&Subject]| {
             if class == FetchClass::Votes && self.is_vote_repair_paused {
-                return Offer::Exhausted;
+                return Selection::Exhausted;
             }
             if class == FetchClass::Votes && !self.vote_responses.is_empty() {
-                return Offer::Blocked;
+                return Selection::Blocked;
             }
             let queued_count =
                 self.block_responses.iter().filter(|it| it.fetch.class == class).count();
@@ -386,9 +396,9 @@ impl Sync {
             let query = Query { class, max_count, reserved, last_block, queued_count };
             self.claims
                 .get_mut(&peer)
-                .map_or(Offer::Exhausted, |it| it.find_offer(&query, importer))
+                .map_or(Selection::Exhausted, |it| it.find_offer(&query, importer))
         };
-        self.scheduler.send_fetches(find_offer, &mut self.requester, context);
+        self.fetches.send_fetches(find_offer, &mut self.requester, context);
         let (now, is_current) = (context.now, self.exchange.is_current);
         self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
         let encode =
@@ -399,7 +409,7 @@ impl Sync {
 
     fn get_idle_time(&self) -> Timestamp {
         if self.block_responses.is_empty() && !self.has_unsynced_payload {
-            self.scheduler.get_idle_time()
+            self.fetches.get_idle_time()
         } else {
             Timestamp::MAX
         }
@@ -409,13 +419,13 @@ impl Sync {
     /// has jumped.
     pub fn reset_timers(&mut self, now: Timestamp) {
         self.exchange.reset_timers(now);
-        self.scheduler.reset_timers(now);
+        self.fetches.iter_trackers().for_each(|tracker| tracker.reset_timers(now));
     }
 
     /// Returns the time at which `poll` has work without a new event.
     pub fn get_next_deadline(&self, now: Timestamp) -> Timestamp {
         let deadlines =
-            self.scheduler.get_deadline().into_iter().chain(self.is_poll_due.then_some(now));
+            self.fetches.get_deadline().into_iter().chain(self.is_poll_due.then_some(now));
         deadlines.fold(self.exchange.get_deadline(self.get_idle_time()), Timestamp::min).max(now)
     }
 }

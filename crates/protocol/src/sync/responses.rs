@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cassowary_history::download::{self, PayloadEntry, verify_payload_piece};
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, DecodeError, Root, SignedBeaconBlock, TreeHash, get_start_slot};
 
 use super::Sync;
 use super::fetch_class::{FetchClass, Subject};
-use super::messages::{Body, Leaf};
-use super::scheduler::{Fetch, Outcome};
+use super::fetches::Fetch;
+use super::messages::{Body, Leaf, PayloadPieceRequest};
 use crate::chain::ImportOutcome;
 use crate::import::{Admission, Context, Dependency, Importer, Source};
 
@@ -25,6 +26,8 @@ pub(super) enum Failure {
     /// limit of the chain.
     BlockNotHeld,
     Invalid(String),
+    /// The result says nothing about the peer's claims.
+    Obsolete,
     Storage(StorageError),
 }
 
@@ -68,6 +71,13 @@ fn decode_blocks(response: &[u8], fetch: &Fetch) -> Result<(Vec<Body>, Leaf), Fa
     Ok((bodies, Leaf { slot: block.slot, root: block.compute_header().tree_hash_root() }))
 }
 
+fn count_imported(outcomes: Vec<ImportOutcome>) -> Result<usize, Failure> {
+    outcomes.into_iter().try_fold(0, |count, outcome| match outcome {
+        ImportOutcome::Invalid(reason) => Err(Failure::Invalid(reason.to_string())),
+        outcome => Ok(count + usize::from(outcome == ImportOutcome::Imported)),
+    })
+}
+
 impl Sync {
     pub(super) fn handle_fetch_response(
         &mut self,
@@ -77,9 +87,28 @@ impl Sync {
         context: &mut Context,
     ) -> Result<(), StorageError> {
         let result = match (result, &fetch.subject) {
+            (
+                Err(RequestError::Refused(Refusal::InvalidRequest)),
+                Subject::Payloads(_) | Subject::PayloadPiece(_),
+            ) if !fetch.is_legacy => {
+                self.fetches.mark_legacy(fetch.peer, context.now);
+                self.fetches.end_fetch(&fetch, Some(download::Failure::Obsolete), context.now);
+                return Ok(());
+            }
+            // A peer that lacks this payload may have the others that are searched for.
+            (Err(RequestError::Refused(Refusal::Unavailable)), Subject::PayloadPiece(piece))
+                if fetch.class == FetchClass::OtherPayloads =>
+            {
+                let claims = self.claims.entry(fetch.peer);
+                claims.and_modify(|claims| claims.record_unavailable_payloads(&[piece.root]));
+                Err(Failure::Obsolete)
+            }
             (Err(error), _) => Err(Failure::Request(error)),
             (Ok(body), Subject::Payloads(roots)) => {
                 self.import_payloads(&fetch, roots, body, importer)
+            }
+            (Ok(body), Subject::PayloadPiece(piece)) => {
+                self.import_piece(&fetch, *piece, body, importer)
             }
             (Ok(body), Subject::Votes(slots)) => match self.decode_votes(&fetch, slots, &body) {
                 Ok(votes) => {
@@ -91,6 +120,7 @@ impl Sync {
             (Ok(body), Subject::Blocks(_) | Subject::FinalizedBlocks(_)) => {
                 match decode_blocks(&body, &fetch) {
                     Ok((bodies, last_block)) => {
+                        self.fetches.record_item_count(&fetch, bodies.len());
                         if self.is_probe(&fetch) {
                             self.record_gap_proof(&fetch, &bodies, &importer.chain, context.now);
                         } else {
@@ -122,19 +152,49 @@ impl Sync {
         if let Some(claims) = self.claims.get_mut(&fetch.peer).filter(|_| response.is_empty()) {
             claims.record_unavailable_payloads(roots);
         }
-        let encodings = decode_items::<Body>(&response, fetch)?.into_iter().map(|body| body.0);
+        let entries = decode_items::<PayloadEntry>(&response, fetch)?;
         drop(response);
-        let mut new_count = 0;
-        for outcome in importer.chain.import_payloads(encodings)? {
-            if let ImportOutcome::Invalid(reason) = outcome {
-                return Err(Failure::Invalid(reason.to_string()));
+        let mut encodings = Vec::new();
+        for entry in entries {
+            match entry {
+                PayloadEntry::Envelope(encoding) => encodings.push(encoding.0),
+                PayloadEntry::Header(header) if header.transaction_bytes == 0 => {
+                    return Err(Failure::Invalid("the header of a payload without pieces".into()));
+                }
+                PayloadEntry::Header(header) => {
+                    let root = header.envelope.message.beacon_block_root;
+                    let outcome = importer.chain.verify_payload_header(&header);
+                    if count_imported(vec![outcome])? > 0 && roots.contains(&root) {
+                        self.fetches.add_header(fetch, header);
+                    }
+                }
             }
-            new_count += usize::from(outcome == ImportOutcome::Imported);
         }
-        let chain = &importer.chain;
-        match roots.iter().all(|root| chain.get_missing_payload(*root).is_some()) {
-            true => Err(Failure::Empty),
-            false => Ok(new_count),
+        self.fetches.record_item_count(fetch, encodings.len());
+        let new_count = count_imported(importer.chain.import_payloads(encodings)?)?;
+        let assemblies = self.fetches.get_assemblies(fetch.class);
+        let is_absent = |root: &Root| {
+            importer.chain.get_missing_payload(*root).is_some() && assemblies.get(root).is_none()
+        };
+        if roots.iter().all(is_absent) { Err(Failure::Empty) } else { Ok(new_count) }
+    }
+
+    fn import_piece(
+        &mut self,
+        fetch: &Fetch,
+        PayloadPieceRequest { root, index }: PayloadPieceRequest,
+        response: Bytes,
+        importer: &mut Importer,
+    ) -> Result<usize, Failure> {
+        let assemblies = self.fetches.get_assemblies(fetch.class);
+        let Some(assembly) = assemblies.get(&root) else { return Err(Failure::Obsolete) };
+        let piece =
+            verify_payload_piece(assembly.get_header(), index, response).ok_or_else(|| {
+                Failure::Invalid(format!("piece {index} of the payload of block {root} is forged"))
+            })?;
+        match assemblies.add_piece(&root, piece) {
+            Some(envelope) => count_imported(importer.chain.import_payloads([envelope])?),
+            None => Ok(1),
         }
     }
 
@@ -194,14 +254,14 @@ impl Sync {
     ) -> Result<(), StorageError> {
         let Fetch { peer, class, ref subject, .. } = *fetch;
         tracing::trace!(%peer, ?class, ?result, "a fetch ended");
-        let outcome = match result {
-            Ok(0) => Outcome::NoNewData,
-            Ok(item_count) => Outcome::NewData { item_count },
-            Err(_) => Outcome::Failure,
-        };
-        let retry_time =
-            self.scheduler.record_outcome(fetch, outcome, &mut self.requester, context.now);
-        if let Outcome::NewData { .. } = outcome {
+        let failure = result.as_ref().err().map(|failure| match failure {
+            Failure::Request(error) => download::Failure::from(*error),
+            Failure::Empty | Failure::BlockNotHeld => download::Failure::Unavailable,
+            Failure::Invalid(_) => download::Failure::NoResponse,
+            Failure::Obsolete | Failure::Storage(_) => download::Failure::Obsolete,
+        });
+        let retry_time = self.fetches.end_fetch(fetch, failure, context.now);
+        if let Ok(1..) = result {
             self.establish_peer(peer);
             let head_slot = self.claims.get(&peer).map_or(0, |claims| claims.get_head_slot());
             self.source_head_slot = self.source_head_slot.max(head_slot);
@@ -209,16 +269,22 @@ impl Sync {
                 self.exchange.request_announcement(context.now);
             }
         }
-        let Err(failure) = result else { return Ok(()) };
+        let Some(failure) = result.err().filter(|it| !matches!(it, Failure::Obsolete)) else {
+            return Ok(());
+        };
         let is_probe = self.is_probe(fetch);
         let is_probe_due = self.advance_start_search(fetch, &failure, context.now);
         if is_probe_due {
-            self.scheduler.reset_backoff(fetch);
+            self.fetches.get_tracker(class).skip_backoff(peer);
             if is_probe {
                 return Ok(());
             }
         }
         let is_timeout = matches!(failure, Failure::Request(RequestError::Timeout));
+        if is_timeout {
+            // A timeout lasts as long as the longest backoff.
+            self.fetches.get_tracker(class).skip_backoff(peer);
+        }
         // The request may have been lost in a partition that has healed since.
         let is_outdated = is_timeout && fetch.has_later_offer && class.is_claim_reliable();
         let is_claim_refuted = !is_outdated && !is_probe_due;
@@ -228,10 +294,11 @@ impl Sync {
             }
             if class == FetchClass::HeadPayloads {
                 // The peer may still have the rest.
-                self.scheduler.add_offer(
+                self.fetches.add_offer(
                     peer,
                     FetchClass::OtherPayloads,
                     self.exchange.estimate_round_trip(peer, context.now),
+                    context.now,
                 );
             }
             match (subject, &failure) {
@@ -266,7 +333,7 @@ impl Sync {
                 let reason = format!("did not deliver the {} of its status", subject.get_name());
                 context.report_peer(peer, Offense::BrokenClaim, reason);
             }
-            Failure::Request(_) | Failure::Empty | Failure::BlockNotHeld => {}
+            Failure::Request(_) | Failure::Empty | Failure::BlockNotHeld | Failure::Obsolete => {}
         }
         Ok(())
     }

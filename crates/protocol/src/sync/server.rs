@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cassowary_storage::{DiskJob, JobQueue, StorageError};
+use cassowary_history::download::collect_payload_entries;
+use cassowary_storage::{DiskJob, JobQueue, PayloadStore, StorageError};
 use cassowary_types::p2p::{InboundId, NetworkCommand, PeerId, Refusal, Topic};
 use cassowary_types::{Encode, FairBudget, Root, Slot, Standing};
 
 use super::limits::*;
-use super::messages::{BlocksRequest, Body, ChainRequest, SlotVotes};
+use super::messages::{BlocksRequest, Body, ChainRequest, PayloadPieceRequest, SlotVotes};
 use crate::chain::{Chain, SyncMode};
 use crate::import::Context;
 use crate::votes::{Pools, RepairCursors};
@@ -175,18 +176,16 @@ fn encode_bodies(mut bodies: Vec<Body>) -> Bytes {
 }
 
 /// Treats an item that cannot be read as not stored.
-fn discard_error(result: Result<Option<Vec<u8>>, StorageError>) -> Option<Body> {
-    result
-        .inspect_err(|error| tracing::warn!(%error, "cannot serve stored data"))
-        .ok()?
-        .map(Body::from)
+fn discard_error<T>(result: Result<Option<T>, StorageError>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "cannot serve stored data")).ok()?
 }
 
 pub fn prepare_block_read(chain: &Chain, request: &BlocksRequest) -> impl Fn() -> Response + use<> {
     let BlocksRequest { target, known_roots, max_count } = request.clone();
     let list_roots = chain.prepare_branch_lookup(target, known_roots, max_count as usize);
     let store = chain.get_store().clone();
-    let read_block = move |root: &Root| discard_error(store.read_block_bytes(*root));
+    let read_block =
+        move |root: &Root| discard_error(store.read_block_bytes(*root)).map(Body::from);
     move || {
         let roots = list_roots().ok_or(Refusal::Unavailable)?;
         Ok(encode_bodies(take_prefix(roots.iter().map_while(&read_block))))
@@ -195,7 +194,34 @@ pub fn prepare_block_read(chain: &Chain, request: &BlocksRequest) -> impl Fn() -
 
 pub fn prepare_payload_read(chain: &Chain, roots: &[Root]) -> impl Fn() -> Response + use<> {
     let (store, roots) = (chain.get_store().clone(), roots.to_vec());
-    let read_payload = move |root: &Root| discard_error(store.read_payload_bytes(*root));
+    move || {
+        let payloads = roots.iter().filter_map(|it| Some((*it, store.get_payload_length(*it)?)));
+        let entries =
+            collect_payload_entries(payloads, RESPONSE_TARGET_BYTES, |root, is_header| {
+                let read =
+                    |store: &PayloadStore, slot, root| store.read_entry(slot, root, is_header);
+                discard_error(store.read_payload_with(root, read)).ok_or(())
+            });
+        Ok(entries.unwrap_or_default().as_ssz_bytes().into())
+    }
+}
+
+pub fn prepare_piece_read(
+    chain: &Chain,
+    piece: PayloadPieceRequest,
+) -> impl Fn() -> Response + use<> {
+    let store = chain.get_store().clone();
+    move || {
+        let read = |store: &PayloadStore, slot, root| store.read_piece(slot, root, piece.index);
+        let bytes = discard_error(store.read_payload_with(piece.root, read));
+        bytes.filter(|bytes| !bytes.is_empty()).map(Bytes::from).ok_or(Refusal::Unavailable)
+    }
+}
+
+pub fn prepare_whole_payload_read(chain: &Chain, roots: &[Root]) -> impl Fn() -> Response + use<> {
+    let (store, roots) = (chain.get_store().clone(), roots.to_vec());
+    let read_payload =
+        move |root: &Root| discard_error(store.read_payload_bytes(*root)).map(Body::from);
     move || Ok(encode_bodies(take_prefix(roots.iter().filter_map(&read_payload))))
 }
 

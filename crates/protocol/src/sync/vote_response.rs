@@ -8,9 +8,9 @@ use cassowary_types::p2p::Topic;
 use cassowary_types::{Attestation, Decode, PayloadAttestation, Slot};
 
 use super::Sync;
+use super::fetches::Fetch;
 use super::messages::{Body, SlotVotes};
 use super::responses::{Failure, decode_items};
-use super::scheduler::Fetch;
 use crate::chain::Origin;
 use crate::import::{Admission, Context, Importer, Source};
 use crate::votes::{MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COUNT};

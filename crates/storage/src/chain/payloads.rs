@@ -62,7 +62,8 @@ impl ChainStore {
         self.find_value(Column::Payload, root).map(|(_, length)| length)
     }
 
-    fn read_payload_with<T>(
+    /// Returns what `read` finds in the payload store for the block `root`.
+    pub fn read_payload_with<T>(
         &self,
         root: Root,
         read: impl FnOnce(&PayloadStore, Slot, Root) -> Result<Option<T>, StorageError>,

@@ -3,6 +3,7 @@
 //! A payload under a slot and a root was verified against the bid of that block. The chain store writes live
 //! payloads, and the history store writes backfilled ones and deletes. `docs/storage.md` gives the format.
 
+mod pieces;
 mod record;
 mod segment;
 #[cfg(test)]
@@ -47,6 +48,7 @@ struct Shared {
     format: FileFormat,
     /// By first slot, the least recently used first.
     cache: Mutex<VecDeque<(Slot, SegmentCell)>>,
+    headers: pieces::HeaderCache,
 }
 
 /// Payloads that are written and not yet durable. Those of a dropped batch may appear after a restart.
@@ -75,7 +77,7 @@ impl PayloadStore {
     pub fn new(disk: Arc<dyn Disk>, genesis_root: Root) -> Self {
         let format =
             FileFormat { name: "the payload store", version: PAYLOAD_FORMAT_VERSION, genesis_root };
-        Self(Arc::new(Shared { disk, format, cache: Mutex::default() }))
+        Self(Arc::new(Shared { disk, format, cache: Mutex::default(), headers: Mutex::default() }))
     }
 
     fn get_cell(&self, first_slot: Slot) -> SegmentCell {

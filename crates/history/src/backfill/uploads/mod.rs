@@ -19,7 +19,7 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::{InboundId, LinkLoad, PeerId, TransferAccount};
 
 use super::limits::*;
-use super::recent_bytes::RecentBytes;
+use crate::recent_bytes::RecentBytes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum UploadClass {

@@ -20,14 +20,8 @@ fn large_payloads_on_a_shared_downlink_are_not_downloaded_repeatedly() {
 }
 
 /// Returns the seconds for a sync at 3 MB/s, if `peer_count` hostile peers precede the honest one.
-fn measure_hostile_sync(
-    blocks: &[BuiltBlock],
-    peer_count: usize,
-    behaviour: Behaviour,
-    reports_progress: bool,
-) -> f64 {
+fn measure_hostile_sync(blocks: &[BuiltBlock], peer_count: usize, behaviour: Behaviour) -> f64 {
     let mut network = Network::new(blocks, 3e6);
-    network.reports_progress = reports_progress;
     network.add_peers(peer_count, behaviour);
     (0..50).for_each(|_| network.run_step());
     network.add_peers(1, Behaviour::Honest);
@@ -35,32 +29,53 @@ fn measure_hostile_sync(
 }
 
 #[test]
-fn progress_of_false_responses_delays_a_sync_only_if_they_saturate_the_link() {
+fn false_responses_of_any_rate_delay_a_sync_by_a_bounded_time() {
     let blocks = build_chain_with_payloads([PAYLOAD_BYTES].into_iter());
-    for (bytes_per_second, max_factor) in
-        [(1000, 1.0), (100_000, 1.0), (500_000, 1.1), (1_000_000, 2.0), (3_000_000, 2.0)]
-    {
-        for (peer_count, is_stalling) in
-            [1, 4, 12].into_iter().flat_map(|count| [(count, false), (count, true)])
-        {
-            let behaviour = Behaviour::Streaming { bytes_per_second, is_stalling };
-            let [baseline_seconds, seconds] = [false, true].map(|reports_progress| {
-                measure_hostile_sync(&blocks, peer_count, behaviour, reports_progress)
-            });
-            assert!(
-                seconds <= max_factor * baseline_seconds,
-                "{peer_count} {behaviour:?}: {seconds} s, baseline {baseline_seconds} s"
-            );
+    for bytes_per_second in [1000, 100_000, 500_000, 1_000_000, 3_000_000] {
+        for (peer_count, max_seconds) in [(1, 7.5), (4, 18.0), (12, 17.5)] {
+            for [is_stalling, is_legacy] in [[false; 2], [false, true], [true, false], [true; 2]] {
+                let behaviour = Behaviour::Streaming { bytes_per_second, is_stalling, is_legacy };
+                let seconds = measure_hostile_sync(&blocks, peer_count, behaviour);
+                assert!(seconds <= max_seconds, "{peer_count} {behaviour:?}: {seconds} s");
+            }
         }
     }
+}
+
+#[test]
+fn large_payloads_arrive_whole_from_peers_of_release_0_5_3() {
+    let blocks = build_chain_with_payloads([PAYLOAD_BYTES; 4].into_iter());
+    for piece_peer_count in [0, 2] {
+        let mut network = Network::new(&blocks, 25.0 * 125e3);
+        network.add_peers(10, Behaviour::Legacy);
+        network.add_peers(piece_peer_count, Behaviour::Honest);
+        network.run_until_synced();
+        let byte_ratio = network.received_bytes / count_bytes(&blocks);
+        assert!(byte_ratio < 1.25, "{piece_peer_count}: {byte_ratio}");
+    }
+}
+
+#[test]
+fn forged_piece_bans_its_sender_and_the_other_pieces_are_kept() {
+    let blocks = build_chain_with_payloads([PAYLOAD_BYTES].into_iter());
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(1, Behaviour::ForgingLastPiece);
+    while network.banned_peers.is_empty() {
+        network.run_step();
+    }
+    network.add_peers(1, Behaviour::Honest);
+    network.run_until_synced();
+    assert_eq!(network.banned_peers, [get_peer(0)]);
+    assert!(network.received_bytes < 1.3 * count_bytes(&blocks), "{}", network.received_bytes);
 }
 
 #[test]
 fn trickling_fetches_are_cancelled_before_a_fast_one() {
     let blocks = build_chain_with_payloads([PAYLOAD_BYTES].into_iter());
     for bytes_per_second in [1000, 100_000] {
-        let behaviour = Behaviour::Streaming { bytes_per_second, is_stalling: false };
-        let seconds = measure_hostile_sync(&blocks, 12, behaviour, true);
+        let behaviour =
+            Behaviour::Streaming { bytes_per_second, is_stalling: false, is_legacy: true };
+        let seconds = measure_hostile_sync(&blocks, 12, behaviour);
         assert!(seconds < 48.0, "{behaviour:?}: {seconds} s");
     }
 }

@@ -44,9 +44,10 @@ fn count_bytes(blocks: &[BuiltBlock]) -> f64 {
 #[test]
 fn long_chain_arrives_once_and_at_the_rate_of_the_link() {
     let chains = build_both_chains(600, 130_000);
-    for (blocks, peer_count) in chains.iter().flat_map(|blocks| [(blocks, 1), (blocks, 16)]) {
+    let peers = [(1, Behaviour::Honest), (16, Behaviour::Honest), (1, Behaviour::Legacy)];
+    for (blocks, (peer_count, behaviour)) in chains.iter().flat_map(|it| peers.map(|p| (it, p))) {
         let mut network = Network::new(blocks, FAST_BYTES_PER_SECOND);
-        network.add_peers(peer_count, Behaviour::Honest);
+        network.add_peers(peer_count, behaviour);
         let (seconds, needed_bytes) = (network.run_until_synced(), count_bytes(blocks));
         assert!(seconds < 1.25 * needed_bytes / FAST_BYTES_PER_SECOND, "{peer_count}: {seconds}");
         assert!(network.received_bytes < 1.02 * needed_bytes, "{}", network.received_bytes);
@@ -190,7 +191,7 @@ fn forks_for_old_slots_do_not_delay_the_head() {
 fn identities_that_flood_requests_and_read_nothing_do_not_starve_a_new_peer() {
     let blocks = build_unfinalized_chain(1, RESPONSE_TARGET_BYTES);
     let mut host = Host::new(2, &blocks);
-    let body = ChainRequest::Payloads(vec![blocks[0].root]).as_ssz_bytes();
+    let body = ChainRequest::WholePayloads(vec![blocks[0].root]).as_ssz_bytes();
     (0..9).for_each(|index| host.sync.add_peer(get_peer(index), Timestamp::ZERO));
     let mut served_ids = Vec::new();
     for round in 0..4 {

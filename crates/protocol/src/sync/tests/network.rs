@@ -112,10 +112,16 @@ pub enum Behaviour {
     RateLimited {
         bytes_per_second: u32,
     },
-    /// For payloads, it sends `MAX_RESPONSE_BYTES` at this rate. It then stalls or resets the stream.
+    /// It is honest, and refuses the requests that release 0.5.3 lacks.
+    Legacy,
+    /// It flips a bit in the last piece of a payload of 10 MB.
+    ForgingLastPiece,
+    /// For payloads, it sends as many bytes as the request allows at this rate, and poses as a 0.5.3 peer if
+    /// `is_legacy`. It then stalls or resets the stream.
     Streaming {
         bytes_per_second: u32,
         is_stalling: bool,
+        is_legacy: bool,
     },
 }
 
@@ -125,6 +131,7 @@ struct Transfer {
     start_time: Timestamp,
     remaining_bytes: f64,
     received_bytes: f64,
+    report_time: Timestamp,
     max_bytes_per_second: f64,
     is_stalling: bool,
 }
@@ -139,7 +146,7 @@ pub struct Network {
     /// Of fetches only.
     pub received_bytes: f64,
     pub request_count: usize,
-    pub reports_progress: bool,
+    pub banned_peers: Vec<PeerId>,
     /// The weights of the transfers on the link range from 1 to this value.
     pub max_weight: u64,
 }
@@ -159,7 +166,7 @@ impl Network {
             transfers,
             received_bytes: 0.0,
             request_count: 0,
-            reports_progress: true,
+            banned_peers: Vec::new(),
             max_weight: 1,
         }
     }
@@ -175,7 +182,20 @@ impl Network {
         let is_status = request.max_response_bytes == MAX_STATUS_BYTES;
         let result = self.server.answer_request(&request).map_err(RequestError::from);
         let behaviour = self.peers[usize::from(request.peer.0[0])];
+        let body = ChainRequest::from_ssz_bytes(&request.body);
+        let is_new_request = request.service == Service::Chain
+            && matches!(body, Ok(ChainRequest::Payloads(_) | ChainRequest::PayloadPiece(_)));
         let (result, delay) = match behaviour {
+            Behaviour::Legacy | Behaviour::Streaming { is_legacy: true, .. } if is_new_request => {
+                (Err(Refusal::InvalidRequest.into()), ROUND_TRIP)
+            }
+            Behaviour::ForgingLastPiece if matches!(body, Ok(ChainRequest::PayloadPiece(piece)) if piece.index == 9) =>
+            {
+                let mut piece = result.unwrap().to_vec();
+                piece[0] ^= 1;
+                (Ok(piece.into()), ROUND_TRIP)
+            }
+            Behaviour::Legacy | Behaviour::ForgingLastPiece => (result, ROUND_TRIP),
             Behaviour::Overloaded => (result, ROUND_TRIP * if is_status { 5 } else { 30 }),
             _ if is_status => (result, ROUND_TRIP),
             Behaviour::Honest | Behaviour::RateLimited { .. } | Behaviour::Streaming { .. } => {
@@ -202,14 +222,16 @@ impl Network {
             start_time: self.client.now + delay,
             remaining_bytes,
             received_bytes: 0.0,
+            report_time: Timestamp::ZERO,
             max_bytes_per_second: f64::INFINITY,
             is_stalling: false,
         };
-        if let Behaviour::Streaming { bytes_per_second, is_stalling } = behaviour
-            && let Ok(ChainRequest::Payloads(_)) = Decode::from_ssz_bytes(&transfer.request.body)
+        if let Behaviour::Streaming { bytes_per_second, is_stalling, is_legacy } = behaviour
+            && (matches!(body, Ok(ChainRequest::WholePayloads(_)))
+                || (is_new_request && !is_legacy))
         {
             transfer.result = Err(Refusal::Busy.into());
-            transfer.remaining_bytes = MAX_RESPONSE_BYTES as f64;
+            transfer.remaining_bytes = transfer.request.max_response_bytes as f64;
             transfer.max_bytes_per_second = bytes_per_second.into();
             transfer.is_stalling = is_stalling;
         }
@@ -227,13 +249,22 @@ impl Network {
                 NetworkCommand::CancelRequest(id) => {
                     self.transfers.retain(|it| it.request.id != id)
                 }
+                NetworkCommand::ReportPeer { peer, offense: Offense::InvalidData, .. }
+                    if self.peers[usize::from(peer.0[0])] == Behaviour::ForgingLastPiece =>
+                {
+                    let Host { sync, commands, now, .. } = &mut self.client;
+                    sync.remove_peer(peer, &mut Context { now: *now, commands });
+                    self.transfers.retain(|it| it.request.peer != peer);
+                    self.banned_peers.push(peer);
+                }
                 NetworkCommand::ReportPeer { .. } => panic!("unexpected {command:?}"),
                 _ => {}
             }
         }
         let fetches =
             self.transfers.iter().filter(|it| it.request.max_response_bytes != MAX_STATUS_BYTES);
-        assert!(fetches.count() <= MAX_FETCH_COUNT);
+        let reserved_bytes: usize = fetches.map(|it| it.request.max_response_bytes).sum();
+        assert!(reserved_bytes <= MAX_FETCH_COUNT * MAX_RESPONSE_BYTES);
         let now = self.client.now + STEP;
         (self.client.now, self.server.now) = (now, now);
         let started = Vec::from_iter(self.transfers.iter_mut().filter(|it| it.start_time <= now));
@@ -247,10 +278,14 @@ impl Network {
                 self.received_bytes += share.min(transfer.remaining_bytes);
             }
             transfer.remaining_bytes -= share;
-            let report_count = transfer.received_bytes as usize / RESPONSE_PROGRESS_BYTES;
+            let kib_count = transfer.received_bytes as usize / 1024;
             transfer.received_bytes += share;
             let received_bytes = transfer.received_bytes as usize;
-            if self.reports_progress && received_bytes / RESPONSE_PROGRESS_BYTES > report_count {
+            if transfer.remaining_bytes > 0.0
+                && received_bytes / 1024 > kib_count
+                && transfer.report_time <= now
+            {
+                transfer.report_time = now + MAX_PROGRESS_INTERVAL;
                 self.client.sync.handle_response_progress(transfer.request.id, received_bytes, now);
             }
             if transfer.is_stalling && transfer.remaining_bytes < 0.0 {

@@ -91,9 +91,11 @@ pub fn build_large_request(chain: &Chain) -> ChainRequest {
             max_count: MAX_BLOCKS_PER_REQUEST as u64,
         }),
         1 => ChainRequest::Votes((0..=head.slot).rev().take(MAX_VOTE_SLOTS_PER_REQUEST).collect()),
-        _ => {
+        kind => {
             let roots = chain.iter_blocks(0).rev().map(|(_, root)| root);
-            ChainRequest::Payloads(roots.take(MAX_PAYLOADS_PER_REQUEST).collect())
+            let create =
+                if kind == 2 { ChainRequest::Payloads } else { ChainRequest::WholePayloads };
+            create(roots.take(MAX_PAYLOADS_PER_REQUEST).collect())
         }
     }
 }

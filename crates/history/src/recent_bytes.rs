@@ -2,11 +2,11 @@
 
 use cassowary_types::Timestamp;
 
-use super::limits::UPLOAD_BACKLOG_TIME;
+use crate::backfill::limits::UPLOAD_BACKLOG_TIME;
 
 /// About the bytes of the last `UPLOAD_BACKLOG_TIME`.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct RecentBytes {
+pub(crate) struct RecentBytes {
     byte_count: usize,
     update_time: Timestamp,
 }

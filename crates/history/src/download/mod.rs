@@ -1,0 +1,18 @@
+//! The one download mechanism: which peer is asked for a piece, and when another is asked too.
+//!
+//! A *piece* is a response of about a MiB at most that verifies alone. Forward sync, the checkpoint
+//! download, reads and backfill each own a `RequestTracker`, and only select what a peer is asked for.
+//! See `docs/backfill.md` and `journal/request-tracker.md`.
+
+mod limits;
+mod link;
+mod payload_pieces;
+mod peer;
+mod quota;
+mod request;
+mod tracker;
+
+pub use limits::{MAX_PIECE_RESPONSE_BYTES, MAX_REQUESTS_PER_PEER, MIN_PIECE_BYTES};
+pub use payload_pieces::*;
+pub use request::{Failure, NewRequest, Offer, Selection, Subject, TrackerEvent};
+pub use tracker::{RequestTracker, TrackerOptions, Urgency};

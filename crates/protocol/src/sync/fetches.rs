@@ -1,0 +1,292 @@
+//! The fetches in flight. Each class has its own `RequestTracker`, so a fetch for the head's chain never
+//! waits for the requests, the backoffs or the turns of a fork.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cassowary_history::download::{
+    Failure, NewRequest, Offer, PayloadAssemblies, RequestTracker, Selection, TrackerEvent,
+};
+use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
+use cassowary_types::{PayloadHeader, Root, Timestamp};
+
+use super::fetch_class::{FetchClass, Subject};
+use super::limits::{MAX_RESPONSE_BYTES, RESPONSE_TARGET_BYTES};
+use super::requester::Requester;
+use crate::import::Context;
+
+/// The first request to a peer asks for what any peer has lately delivered in this time. So does each one for
+/// the head's blocks: they come one response after another, and a busy peer takes long whatever the size.
+const SHARED_RESPONSE_TIME: Duration = Duration::from_millis(900);
+
+#[derive(Clone, Debug)]
+pub struct Fetch {
+    pub id: RequestId,
+    pub peer: PeerId,
+    pub class: FetchClass,
+    pub subject: Subject,
+    /// Whether the peer has claimed data of the class again since the request.
+    pub has_later_offer: bool,
+    /// Whether the peer was known to run release 0.5.3.
+    pub is_legacy: bool,
+    send_time: Timestamp,
+    /// The response's length and latency, once it has arrived.
+    response: (usize, Duration),
+}
+
+impl cassowary_history::download::Subject for Fetch {
+    fn overlaps(&self, other: &Self) -> bool {
+        self.subject.overlaps(&other.subject)
+    }
+}
+
+struct ClassState {
+    tracker: RequestTracker<Fetch>,
+    /// The mean size of the items in the last response.
+    item_bytes: usize,
+    /// See `SHARED_RESPONSE_TIME`.
+    shared_target_bytes: usize,
+    assemblies: PayloadAssemblies<Root>,
+}
+
+pub struct Fetches {
+    classes: [ClassState; FetchClass::ALL.len()],
+    /// The peers that have refused `ChainRequest::Payloads`, as release 0.5.3 does.
+    legacy_peers: BTreeSet<PeerId>,
+}
+
+impl Fetches {
+    pub fn new(requester: &mut Requester) -> Self {
+        let classes = FetchClass::ALL.map(|class| ClassState {
+            tracker: RequestTracker::new(class.get_tracker_options(requester)),
+            item_bytes: usize::MAX,
+            shared_target_bytes: 0,
+            assemblies: PayloadAssemblies::new(class.get_max_assembly_count()),
+        });
+        Self { classes, legacy_peers: BTreeSet::new() }
+    }
+
+    pub fn get_tracker(&mut self, class: FetchClass) -> &mut RequestTracker<Fetch> {
+        &mut self.classes[class as usize].tracker
+    }
+
+    pub fn get_assemblies(&mut self, class: FetchClass) -> &mut PayloadAssemblies<Root> {
+        &mut self.classes[class as usize].assemblies
+    }
+
+    /// The first `header` of a payload ends the other requests that start with it. They would bring the same
+    /// header, or from a 0.5.3 peer the same bytes as the pieces.
+    pub fn add_header(&mut self, fetch: &Fetch, header: PayloadHeader) {
+        let ClassState { tracker, assemblies, .. } = &mut self.classes[fetch.class as usize];
+        let root = header.envelope.message.beacon_block_root;
+        if assemblies.get(&root).is_none() {
+            let is_obsolete = |other: &Fetch| other.subject.get_first_payload() == Some(root);
+            tracker.cancel_requests(is_obsolete, fetch.send_time + fetch.response.1);
+            assemblies.add_header(root, header);
+        }
+    }
+
+    pub fn iter_trackers(&mut self) -> impl Iterator<Item = &mut RequestTracker<Fetch>> {
+        self.classes.iter_mut().map(|class| &mut class.tracker)
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerId, now: Timestamp) {
+        self.legacy_peers.remove(&peer);
+        self.iter_trackers().for_each(|tracker| tracker.remove_peer(peer, now));
+        self.invalidate_offers();
+    }
+
+    /// Asks `peer` only for whole payloads from now on.
+    pub fn mark_legacy(&mut self, peer: PeerId, now: Timestamp) {
+        for class in [FetchClass::HeadPayloads, FetchClass::OtherPayloads] {
+            self.get_tracker(class).add_source(peer, now);
+            self.get_tracker(class).allow_oversized_response(peer, MAX_RESPONSE_BYTES);
+        }
+        self.legacy_peers.insert(peer);
+    }
+
+    /// Makes offers to the connected `peer` in `class` until it has nothing left.
+    pub fn add_offer(
+        &mut self,
+        peer: PeerId,
+        class: FetchClass,
+        round_trip: Duration,
+        now: Timestamp,
+    ) {
+        let tracker = self.get_tracker(class);
+        tracker.add_source(peer, now);
+        tracker.set_round_trip(peer, round_trip);
+        tracker.iter_in_flight().for_each(|(id, fetch)| fetch.has_later_offer |= id == peer);
+    }
+
+    /// What one class imports can unblock any other.
+    pub fn invalidate_offers(&mut self) {
+        self.iter_trackers().for_each(RequestTracker::invalidate_offers);
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        self.classes.iter().filter_map(|class| class.tracker.get_deadline()).min()
+    }
+
+    /// Returns the time from which no fetch in flight is expected to end soon.
+    pub fn get_idle_time(&self) -> Timestamp {
+        self.classes.iter().map(|it| it.tracker.get_idle_time(|_| true)).max().unwrap_or_default()
+    }
+
+    /// Returns the fetch `id`, whose response has `byte_count` bytes. `end_fetch` must follow.
+    pub fn handle_response(
+        &mut self,
+        id: RequestId,
+        byte_count: usize,
+        now: Timestamp,
+    ) -> Option<Fetch> {
+        let mut trackers = self.iter_trackers();
+        let fetch =
+            trackers.find_map(|it| it.handle_response(id, [byte_count; 2], now).cloned())?;
+        Some(Fetch { response: (byte_count, now.saturating_sub(fetch.send_time)), ..fetch })
+    }
+
+    /// Records that the response to `fetch` has `item_count` whole items.
+    pub fn record_item_count(&mut self, fetch: &Fetch, item_count: usize) {
+        let (class, (byte_count, latency)) =
+            (&mut self.classes[fetch.class as usize], fetch.response);
+        class.item_bytes = byte_count.div_ceil(item_count.max(1)).max(1);
+        let target_bytes = byte_count as f64 * SHARED_RESPONSE_TIME.div_duration_f64(latency);
+        class.shared_target_bytes = (target_bytes as usize)
+            .max(class.shared_target_bytes / 8 * 7)
+            .min(RESPONSE_TARGET_BYTES);
+    }
+
+    /// Returns the time from which the peer may be asked again in that class.
+    pub fn end_fetch(
+        &mut self,
+        fetch: &Fetch,
+        failure: Option<Failure>,
+        now: Timestamp,
+    ) -> Timestamp {
+        self.invalidate_offers();
+        let tracker = self.get_tracker(fetch.class);
+        match failure {
+            None => tracker.handle_verified(fetch.id, now),
+            Some(failure) => tracker.handle_failure(fetch.id, failure, now),
+        };
+        tracker.get_ready_time(fetch.peer)
+    }
+
+    /// Cancels the fetches and assemblies of payloads that have arrived from another peer or as gossip. A
+    /// second copy would take the link from the next payload.
+    pub fn cancel_obsolete_fetches(&mut self, is_missing: impl Fn(Root) -> bool, now: Timestamp) {
+        for ClassState { tracker, assemblies, .. } in &mut self.classes {
+            assemblies.retain(|root| is_missing(*root));
+            let is_obsolete = |fetch: &Fetch| match &fetch.subject {
+                Subject::Payloads(roots) => !roots.iter().any(|root| is_missing(*root)),
+                Subject::PayloadPiece(piece) => {
+                    !assemblies.get(&piece.root).is_some_and(|it| it.is_missing(piece.index))
+                }
+                _ => false,
+            };
+            tracker.cancel_requests(is_obsolete, now);
+        }
+    }
+
+    /// `select_subject` gets the most items to ask for, and the subjects that are reserved.
+    pub fn send_fetches(
+        &mut self,
+        mut select_subject: impl FnMut(PeerId, FetchClass, usize, &[&Subject]) -> Selection<Subject>,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        let (now, mut in_flight_count) = (context.now, 0);
+        // What a class is fetching is reserved in the later ones, until its request is late.
+        let mut earlier_subjects = Vec::new();
+        for (class, state) in FetchClass::ALL.into_iter().zip(&mut self.classes) {
+            let ClassState { tracker, item_bytes, shared_target_bytes, assemblies } = state;
+            let (min_count, max_count) = class.get_item_counts().into_inner();
+            tracker.send_requests(now, |offer: &Offer<Fetch>| {
+                let is_legacy = self.legacy_peers.contains(&offer.peer);
+                let is_shared = offer.target_bytes == 0 || class == FetchClass::HeadBlocks;
+                let target_bytes =
+                    offer.target_bytes.max(*shared_target_bytes * usize::from(is_shared));
+                let item_count =
+                    (target_bytes.min(RESPONSE_TARGET_BYTES) / *item_bytes).min(max_count);
+                // Responses of one size would end together, and leave the link idle for a round trip.
+                let jitter = if offer.reserved.is_empty() {
+                    0
+                } else {
+                    requester.draw_jitter(item_count / 2)
+                };
+                let item_count = (item_count - jitter).max(min_count);
+                let mut select = |fetches: &[&[&Fetch]]| {
+                    let own = fetches.iter().copied().flatten().map(|fetch| &fetch.subject);
+                    let reserved = Vec::from_iter(own.chain(&earlier_subjects));
+                    select_with_pieces(assemblies, is_legacy, reserved, |reserved| {
+                        select_subject(offer.peer, class, item_count, reserved)
+                    })
+                };
+                let selection = match select(&[offer.reserved, offer.slow]) {
+                    Selection::Blocked if !offer.slow.is_empty() => select(&[offer.reserved]),
+                    selection => selection,
+                };
+                selection.map(|subject| {
+                    let (peer, request) = (offer.peer, subject.encode_request(is_legacy));
+                    tracing::trace!(%peer, ?class, ?subject, "sending a fetch");
+                    let max_bytes = request.2;
+                    let id = requester.send_request(peer, subject.get_name(), request, context);
+                    let (has_later_offer, response) = Default::default();
+                    let subject = Fetch {
+                        id,
+                        peer,
+                        class,
+                        subject,
+                        has_later_offer,
+                        is_legacy,
+                        send_time: now,
+                        response,
+                    };
+                    NewRequest { id, subject, max_bytes }
+                })
+            });
+            for event in tracker.take_events() {
+                if let TrackerEvent::Cancelled(id) = event {
+                    metrics::counter!("cassowary_sync_requests_cancelled_total").increment(1);
+                    context.commands.push(NetworkCommand::CancelRequest(id));
+                }
+            }
+            let delay = requester.get_retry_delay();
+            for (_, fetch) in tracker.iter_in_flight() {
+                earlier_subjects
+                    .extend((now < fetch.send_time + delay).then(|| fetch.subject.clone()));
+                in_flight_count += 1;
+            }
+        }
+        metrics::gauge!("cassowary_sync_requests_in_flight").set(f64::from(in_flight_count));
+    }
+}
+
+/// Replaces a payload that `select` returns first with its next piece, if its header has arrived.
+fn select_with_pieces(
+    assemblies: &PayloadAssemblies<Root>,
+    is_legacy: bool,
+    reserved: Vec<&Subject>,
+    select: impl FnOnce(&[&Subject]) -> Selection<Subject>,
+) -> Selection<Subject> {
+    let mut next_pieces = BTreeMap::new();
+    for (&root, assembly) in assemblies.iter() {
+        let mut pieces =
+            assembly.iter_missing_indices().map(|index| Subject::new_piece(root, index));
+        let is_free = |piece: &Subject| !reserved.contains(&piece);
+        let is_blocked =
+            is_legacy && reserved.iter().any(|it| it.get_first_payload() == Some(root));
+        next_pieces.insert(root, pieces.find(is_free).filter(|_| !is_blocked));
+    }
+    let blocked_roots = next_pieces.iter().filter(|(_, piece)| piece.is_none());
+    let blocked = Subject::Payloads(blocked_roots.map(|(root, _)| *root).collect());
+    select(&[&reserved[..], &[&blocked]].concat()).map(|subject| match subject {
+        Subject::Payloads(mut roots) if !is_legacy => {
+            let piece = roots.first().and_then(|root| next_pieces.remove(root)?);
+            roots.retain(|root| !next_pieces.contains_key(root));
+            piece.unwrap_or(Subject::Payloads(roots))
+        }
+        subject => subject,
+    })
+}
