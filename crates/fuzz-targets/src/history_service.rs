@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_history::backfill::SchedulerOptions;
+use cassowary_history::backfill::DownloadOptions;
 use cassowary_protocol::history::{HistoryService, HistoryStores, JobContext, Output};
 use cassowary_storage::{ChainStore, HistoryReader, HistoryStore, MemoryDisk, SnapshotStore};
 use cassowary_types::p2p::*;
@@ -35,7 +35,7 @@ impl Participant {
         let reader = history.get_reader();
         let stores = HistoryStores { history, snapshots, chain: chain.clone() };
         let context = Arc::new(JobContext::new(config.clone(), stores));
-        let service = HistoryService::new(context.clone(), SchedulerOptions::default());
+        let service = HistoryService::new(context.clone(), DownloadOptions::default());
         Self { service, context, reader, chain }
     }
 

@@ -12,11 +12,15 @@ const WORD_BYTES: usize = 8;
 const COMPRESSION_LEVEL: i32 = 1;
 
 impl HistoryQuery {
+    fn is_compressed(&self) -> bool {
+        matches!(self, Self::Payloads(_) | Self::WholePayloads(_) | Self::PayloadPiece(_))
+    }
+
     /// Returns the response that carries `item`, or a size notice if either exceeds `max_bytes`.
     pub fn encode_response(&self, item: Bytes, max_bytes: usize) -> io::Result<Bytes> {
         let item_bytes = item.len();
         let response = match self {
-            Self::Payloads(_) if item_bytes <= max_bytes => {
+            _ if self.is_compressed() && item_bytes <= max_bytes => {
                 zstd::bulk::compress(&item, COMPRESSION_LEVEL)?.into()
             }
             _ => item,
@@ -27,14 +31,18 @@ impl HistoryQuery {
 
     /// Returns the length that `response` claims for its item, or `max_bytes` if that is less.
     pub fn get_item_length(&self, response: &[u8], max_bytes: usize) -> usize {
-        let Self::Payloads(_) = self else { return response.len() };
+        if !self.is_compressed() {
+            return response.len();
+        }
         let length = zstd::zstd_safe::get_frame_content_size(response).ok().flatten();
         length.unwrap_or(0).min(max_bytes as u64) as usize
     }
 
     /// Returns the item of `response`. It fails if that is longer than `get_item_length`.
     pub fn decode_response(&self, response: Bytes, max_bytes: usize) -> io::Result<Bytes> {
-        let Self::Payloads(_) = self else { return Ok(response) };
+        if !self.is_compressed() {
+            return Ok(response);
+        }
         Ok(zstd::bulk::decompress(&response, self.get_item_length(&response, max_bytes))?.into())
     }
 }

@@ -1,5 +1,6 @@
-//! History formats, their verifiers and the backfill scheduler, without I/O or a clock.
+//! History formats, their verifiers and their download, without I/O or a clock.
 
+pub mod announcement;
 pub mod backfill;
 pub mod checkpoint;
 mod compression;

@@ -6,15 +6,17 @@ use cassowary_types::{Checkpoint, Root, Slot};
 use ssz_derive::{Decode, Encode};
 
 use crate::backfill::{Item, ItemKind, ItemSet};
-use crate::{ChunkRequest, PayloadRequest, PeriodRequest};
+use crate::{BlocksRequest, ChunkRequest, PayloadRequest, PeriodRequest};
 
 pub const MAX_AVAILABILITY_BYTES: usize = 64 * 1024;
-/// A peer with more ranges announces the newest ones.
+/// The contents of a response with blocks or payloads leave this much of its limit, for zstd's overhead.
+pub const RESPONSE_OVERHEAD_BYTES: usize = 8 * 1024;
+/// In an `Availability`. A peer with more ranges announces the newest ones.
 pub const MAX_ANNOUNCED_PAYLOAD_RANGES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct HistoryRequest {
-    /// A longer chunk, period record or payload response is replaced by a size notice.
+    /// A response with several blocks or payloads fits it. Any longer one is replaced by a size notice.
     pub max_response_bytes: u32,
     pub query: HistoryQuery,
 }
@@ -26,25 +28,49 @@ pub enum HistoryQuery {
     Availability(bool),
     Chunk(ChunkRequest),
     Period(PeriodRequest),
-    Payloads(PayloadRequest),
+    /// Like `Payloads`, but a large payload comes whole.
+    WholePayloads(PayloadRequest),
     /// Answered with `CheckpointStatus`.
     CheckpointStatus(CheckpointStatusRequest),
     CheckpointPiece(CheckpointPieceRequest),
     /// Answered with the `BeaconBlockHeader` of the finalized checkpoint block with this root.
     Header(Root),
-    /// Like `Availability`, answered with `RecordAvailability`. Release 0.5.3 refuses this and the later queries.
+    /// Like `Availability`, answered with the changes of an `Announcement`. Release 0.5.3 refuses this and the later queries.
     Inventory(bool),
     Records(ChunkRequest),
+    Blocks(BlocksRequest),
+    /// Answered with a list of `PayloadEntry` for a prefix of the slots, as one zstd frame.
+    Payloads(PayloadRequest),
+    /// Answered with the piece, as one zstd frame.
+    PayloadPiece(PayloadPieceRequest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PayloadPieceRequest {
+    pub slot: Slot,
+    pub index: u32,
 }
 
 impl HistoryQuery {
+    /// Returns whether it asks for an item that can exceed a piece, as only release 0.5.3 needs.
+    pub fn is_legacy(&self) -> bool {
+        matches!(self, Self::Chunk(_) | Self::WholePayloads(_))
+    }
+
+    pub fn is_refused_by_legacy_peers(&self) -> bool {
+        use HistoryQuery::*;
+        matches!(self, Inventory(_) | Records(_) | Blocks(_) | Payloads(_) | PayloadPiece(_))
+    }
+
     /// Returns the backfill item that the query asks for, if any.
     pub fn get_item(&self) -> Option<Item> {
         match self {
-            Self::Chunk(request) => Some(Item { kind: ItemKind::Chunk, index: request.index }),
+            Self::Chunk(request) => Some(Item { kind: ItemKind::Blocks, index: request.index }),
             Self::Records(request) => Some(Item { kind: ItemKind::Records, index: request.index }),
             Self::Period(request) => Some(Item { kind: ItemKind::Period, index: request.period }),
-            Self::Payloads(request) => {
+            Self::Blocks(request) => Some(ItemKind::Blocks.get_item_at(request.start_slot)),
+            Self::PayloadPiece(request) => Some(ItemKind::Payloads.get_item_at(request.slot)),
+            Self::Payloads(request) | Self::WholePayloads(request) => {
                 Some(ItemKind::Payloads.get_item_at(*request.slots.first()?))
             }
             Self::Availability(_)
@@ -104,7 +130,7 @@ impl Bitmap {
     }
 }
 
-/// What a peer claims to hold, verified and durable.
+/// The form of an `Announcement` that release 0.5.3 has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Availability {
     /// The slot of the peer's anchor block.
@@ -120,22 +146,6 @@ pub struct Availability {
     pub payload_ranges: Vec<(Slot, Slot)>,
     /// The items that the peer has just uploaded, for periods, chunks and payloads.
     pub recent_uploads: Vec<Bitmap>,
-}
-
-/// `Availability`, and the same claims for records.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
-pub struct RecordAvailability {
-    pub availability: Availability,
-    pub records: Bitmap,
-    pub uploaded_records: Bitmap,
-}
-
-impl From<Availability> for RecordAvailability {
-    /// A peer of release 0.5.3 has the records of its chunks, and sends them with the blocks.
-    fn from(availability: Availability) -> Self {
-        let uploaded_records = availability.recent_uploads.get(1).cloned().unwrap_or_default();
-        Self { records: availability.chunks.clone(), uploaded_records, availability }
-    }
 }
 
 /// Returns the answer that replaces a response of `byte_count` bytes: that number in 4 bytes. No

@@ -17,6 +17,10 @@ impl RecentBytes {
         (self.byte_count as f64 * (-age.div_duration_f64(UPLOAD_BACKLOG_TIME)).exp()) as usize
     }
 
+    pub fn get_rate(self, now: Timestamp) -> f64 {
+        self.get_bytes(now) as f64 / UPLOAD_BACKLOG_TIME.as_secs_f64()
+    }
+
     pub fn add_bytes(&mut self, byte_count: usize, now: Timestamp) {
         *self = Self { byte_count: self.get_bytes(now) + byte_count, update_time: now };
     }

@@ -1,15 +1,8 @@
-//! What the scheduler asks its caller to do, and how a request can fail.
+//! What a download asks its caller to do.
 
-use std::time::Duration;
+use cassowary_types::p2p::{NetworkCommand, Offense, PeerId, RequestId};
 
-use cassowary_types::p2p::{NetworkCommand, Offense, PeerId, Refusal, RequestError};
-
-use super::inventory::Item;
-
-/// Identifies a request from its `Action` until `handle_failure`, `handle_invalid` or
-/// `handle_stored` ends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub(super) u64);
+use super::inventory::Piece;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -17,13 +10,16 @@ pub enum Action {
     Poll {
         peer: PeerId,
     },
+    /// Send it with this `id`, and end it with `handle_verified` or `handle_failure`. The sizes are those of
+    /// `download::Offer`.
     Request {
-        ticket: Ticket,
+        id: RequestId,
         peer: PeerId,
-        item: Item,
+        piece: Piece,
+        target_bytes: usize,
         max_bytes: usize,
-        timeout: Duration,
     },
+    Cancel(RequestId),
     /// `peer` repeatedly failed to deliver what it announced.
     ReportBrokenClaim {
         peer: PeerId,
@@ -43,8 +39,9 @@ pub enum Action {
 
 impl Action {
     /// Returns the command for an action that is not a request.
-    pub fn to_peer_command(self) -> Option<NetworkCommand> {
+    pub fn to_command(self) -> Option<NetworkCommand> {
         Some(match self {
+            Self::Cancel(id) => NetworkCommand::CancelRequest(id),
             Self::FindPeers => NetworkCommand::FindHistoryPeers,
             Self::ReportSource { peer } => NetworkCommand::ReportHistorySource(peer),
             Self::Protect { peer, is_protected } => {
@@ -56,32 +53,5 @@ impl Action {
             }
             Self::Poll { .. } | Self::Request { .. } => return None,
         })
-    }
-}
-
-/// An outcome that does not prove the peer hostile.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Failure {
-    Busy,
-    Unavailable,
-    /// The item has `byte_count` bytes, more than the request allowed.
-    TooLarge {
-        byte_count: usize,
-    },
-    /// A timeout or a broken stream.
-    NoResponse,
-    /// The node has no use for the response any more.
-    Obsolete,
-}
-
-impl From<RequestError> for Failure {
-    fn from(error: RequestError) -> Self {
-        match error {
-            RequestError::Refused(Refusal::Busy) => Self::Busy,
-            RequestError::Refused(_) => Self::Unavailable,
-            RequestError::Timeout | RequestError::Disconnected | RequestError::Malformed => {
-                Self::NoResponse
-            }
-        }
     }
 }

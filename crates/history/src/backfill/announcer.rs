@@ -41,6 +41,11 @@ impl Announcer {
         self.due_requests.extend(held.map(|(id, _)| (peer, id)));
     }
 
+    /// Returns false for a peer that has left since its request.
+    pub fn is_informed(&self, peer: PeerId) -> bool {
+        self.informed_peers.contains_key(&peer)
+    }
+
     /// Makes the held requests due, and the next request of every other peer.
     pub fn record_change(&mut self) {
         self.informed_peers.retain(|peer, held| {

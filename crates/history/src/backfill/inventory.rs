@@ -16,21 +16,20 @@ pub enum ItemKind {
     Records,
     Payloads,
     /// The blocks of a chunk whose records are stored.
-    Chunk,
+    Blocks,
 }
 
 impl ItemKind {
     pub const ALL: [Self; 5] =
-        [Self::StatePiece, Self::Period, Self::Records, Self::Payloads, Self::Chunk];
-    /// What a complete history needs.
-    pub const HISTORY: [Self; 3] = [Self::Period, Self::Records, Self::Payloads];
+        [Self::StatePiece, Self::Period, Self::Records, Self::Payloads, Self::Blocks];
+    pub const HISTORY: [Self; 4] = [Self::Period, Self::Records, Self::Payloads, Self::Blocks];
 
     /// Returns the number of slots that one item spans.
     pub const fn get_slot_count(self) -> u64 {
         match self {
             Self::StatePiece => 1,
             Self::Period => SLOTS_PER_PERIOD,
-            Self::Records | Self::Chunk => SLOTS_PER_CHUNK,
+            Self::Records | Self::Blocks => SLOTS_PER_CHUNK,
             Self::Payloads => PAYLOAD_ITEM_SLOTS,
         }
     }
@@ -51,6 +50,45 @@ impl Item {
     pub const fn get_slots(self) -> Range<Slot> {
         let start_slot = self.index.saturating_mul(self.kind.get_slot_count());
         start_slot..start_slot.saturating_add(self.kind.get_slot_count())
+    }
+}
+
+/// A further piece of an item that has begun to arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Payload { slot: Slot, index: u32 },
+    Blocks { start_slot: Slot },
+}
+
+/// What one request asks for: an item from its start, or a part of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Piece {
+    pub item: Item,
+    pub part: Option<Part>,
+}
+
+impl crate::download::Subject for Piece {
+    fn overlaps(&self, other: &Self) -> bool {
+        self == other
+    }
+}
+
+/// What a peer says about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Claims {
+    pub items: Inventory,
+    /// The items that it has just uploaded. Only those of a peer that is not downloading count.
+    pub recent_uploads: Inventory,
+    /// It will have more items.
+    pub is_downloading: bool,
+    /// It runs release 0.5.3, and sends no `Part`.
+    pub is_legacy: bool,
+}
+
+impl Claims {
+    /// Returns the items that count towards rarity: those of which a joiner is known to have a copy.
+    pub(super) fn get_counted_items(&self) -> &Inventory {
+        if self.is_downloading { &self.items } else { &self.recent_uploads }
     }
 }
 
@@ -100,6 +138,20 @@ impl ItemSet {
         self.words[word_index] |= 1 << (index % 64);
     }
 
+    pub fn insert_range(&mut self, mut indices: Range<u64>) {
+        while !indices.is_empty() {
+            let (first_index, end) = (indices.start, indices.end.min((indices.start | 63) + 1));
+            self.insert(first_index);
+            self.words[first_index as usize / 64] |=
+                u64::MAX >> (64 - (end - first_index)) << (first_index % 64);
+            indices.start = end;
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u64> {
+        self.words.iter().enumerate().flat_map(|(index, word)| iter_word(index, *word))
+    }
+
     pub fn remove(&mut self, index: u64) {
         if let Some(word) = self.words.get_mut(index as usize / 64) {
             *word &= !(1 << (index % 64));
@@ -113,10 +165,6 @@ impl ItemSet {
 
     pub fn count_items(&self) -> u64 {
         self.words.iter().map(|word| u64::from(word.count_ones())).sum()
-    }
-
-    pub fn intersects(&self, other: &Self) -> bool {
-        self.words.iter().zip(&other.words).any(|(word, other_word)| word & other_word != 0)
     }
 
     /// Returns one more than the highest index.

@@ -6,75 +6,19 @@ use cassowary_types::memory::PoolLimit;
 
 const MIB: usize = 1024 * 1024;
 
-/// Bytes reserved for responses that are in flight, being verified or being written.
-pub const MAX_RESERVED_BYTES: usize = 96 * MIB;
-/// The reservations shrink with the shared memory budget.
-pub const RESERVED_POOL: PoolLimit = PoolLimit {
-    guaranteed_bytes: MAX_RESPONSE_BYTES + PROVEN_RESERVED_BYTES,
-    max_bytes: MAX_RESERVED_BYTES,
-};
-/// The part of `MAX_RESERVED_BYTES` that peers without a verified response may hold together.
-pub const MAX_PROBE_RESERVED_BYTES: usize = MAX_RESERVED_BYTES / 2;
-/// What those peers leave of `RESERVED_POOL` at any size. The largest payload fits.
-pub const PROVEN_RESERVED_BYTES: usize = 12 * MIB;
-/// The response limit of a request, unless the peer has announced a larger item.
-pub const DEFAULT_RESPONSE_BYTES: usize = MIB;
-/// The largest item.
-pub const MAX_RESPONSE_BYTES: usize = crate::MAX_CHUNK_BYTES;
-/// Responses above this size share `MAX_RESPONSE_BYTES` among proven peers, and as much among the
-/// others, so false size claims block little.
-pub const LARGE_RESPONSE_BYTES: usize = 4 * MIB;
+/// Bytes reserved for responses that are in flight, being verified or being written. They shrink with the
+/// shared memory budget, down to the largest chunk from a 0.5.3 peer and a dozen pieces.
+pub const RESERVED_POOL: PoolLimit = PoolLimit { guaranteed_bytes: 58 * MIB, max_bytes: 96 * MIB };
 /// Requests in flight, and the upper bound of the window.
 pub const MAX_REQUESTS: usize = 56;
-/// Requests in flight under a download limit, plus one for each `MIN_BYTES_PER_SECOND` of it.
-pub const MIN_CAPPED_REQUESTS: usize = 2;
-/// Fewer senders on home links may not fill a downlink, and each one that rejoins starts with a burst.
-pub const MIN_WINDOW: usize = 4;
-/// A source with this many responses a second is fast. One in a swarm on home links sends about one.
-pub const FAST_RESPONSE_RATE: f64 = 2.7;
-/// The window shrinks while round trips exceed their minimum by more than the senders' own target,
-/// and grows while the excess is below `IDLE_QUEUEING_DELAY`.
-pub const TARGET_QUEUEING_DELAY: Duration = Duration::from_millis(12);
-pub const IDLE_QUEUEING_DELAY: Duration = Duration::from_millis(3);
 /// Requests that are in flight, being verified or being written.
-pub const MAX_OPEN_REQUESTS: usize = 192;
-pub const MAX_REQUESTS_PER_PEER: usize = 12;
-/// A peer's share of the window is at most the responses that it delivers in this time, plus one.
-pub const TARGET_LATENCY: Duration = Duration::from_millis(750);
-
-/// A request times out after this time plus its response limit at `MIN_BYTES_PER_SECOND`.
-pub const BASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
-pub const MIN_BYTES_PER_SECOND: usize = 256 * 1024;
-/// A request is a straggler after this multiple of the mean latency, or half of it for an unproven peer.
-pub const STRAGGLER_LATENCY_FACTOR: u32 = 4;
-pub const MIN_STRAGGLER_AGE: Duration = Duration::from_secs(1);
-
-pub const MIN_BACKOFF: Duration = Duration::from_millis(125);
-pub const MAX_BUSY_BACKOFF: Duration = Duration::from_secs(1);
-pub const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(16);
-/// The longest pause between a peer's failed probes outside the limits for unproven peers.
-pub const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(3600);
-/// An unproven peer loses its turn once the probes that it refused as busy have lasted this long in total.
-pub const MAX_BUSY_DURATION: Duration = BASE_REQUEST_TIMEOUT;
+pub const MAX_OPEN_REQUESTS: usize = MAX_REQUESTS * crate::download::OPEN_REQUEST_FACTOR;
+/// No request to a peer that has delivered is repeated sooner.
+pub const MIN_HEDGING_DELAY: Duration = Duration::from_secs(1);
+/// The transport ends a request after this time without progress.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
 /// Consecutive failures after which a peer is reported for a broken claim.
 pub const BROKEN_CLAIM_FAILURE_COUNT: u32 = 3;
-
-/// Requests that the new identities of one claim class may waste in a burst.
-pub const MAX_PROBE_CREDIT: f64 = 12.0;
-/// Such requests that a verified response earns for each class.
-pub const PROBE_CREDIT_PER_RESPONSE: f64 = 0.02;
-/// The charge for a probe without a response. Honest peers disconnect too.
-pub const UNANSWERED_PROBE_COST: f64 = 0.5;
-/// Time that earns one more such request: normally, for each `TARGET_SOURCE_COUNT` proven peers;
-/// while nothing arrives or fewer than `MIN_SOURCE_COUNT` peers are proven; and while nothing
-/// arrives and none is.
-pub const PROBE_INTERVAL: Duration = Duration::from_secs(8);
-pub const SCARCE_SOURCE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A search adds four peers a second.
-pub const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// Half of the time for which a full peer table keeps a new source.
-pub const TRIAL_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-pub const MIN_SOURCE_COUNT: usize = 4;
 pub const DOWNLOAD_STALL_TIME: Duration = Duration::from_secs(2);
 
 /// The node protects this many delivering peers from eviction. With as many, a stall starts no search.

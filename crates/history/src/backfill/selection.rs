@@ -1,12 +1,13 @@
-//! Chooses the next item to request from a peer.
+//! Chooses the next piece to request from a peer.
 
 use std::collections::VecDeque;
 
 use rand::{Rng, RngExt};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::inventory::{Inventory, Item, ItemKind, iter_word};
+use super::inventory::{Claims, Inventory, Item, ItemKind, Piece, iter_word};
 use super::limits::{MAX_PRIORITIZED_ITEMS, MAX_SCANNED_CANDIDATES, RECENT_ITEM_COUNT};
+use crate::download::Offer;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DownloadOrder {
@@ -29,28 +30,77 @@ const ONE_HOLDER: Rank = 1 << 32;
 
 #[derive(Debug)]
 pub(super) struct Selector {
-    pub order: DownloadOrder,
-    pub random: Xoshiro256PlusPlus,
-    pub missing: Inventory,
-    /// Items with a request in flight or a response being verified.
-    pub requested: Inventory,
+    order: DownloadOrder,
+    random: Xoshiro256PlusPlus,
+    missing: Inventory,
+    /// The missing items that are never deferred.
+    urgent: Inventory,
+    is_deferring: bool,
     ranks: [Vec<Rank>; ItemKind::ALL.len()],
     /// Newest first.
-    pub prioritized: VecDeque<Item>,
+    prioritized: VecDeque<Item>,
+    next_pieces: Vec<Piece>,
+    are_assemblies_full: bool,
 }
 
 impl Selector {
     pub fn new(order: DownloadOrder, random: Xoshiro256PlusPlus) -> Self {
-        let (missing, requested, ranks, prioritized) = Default::default();
-        Self { order, random, missing, requested, ranks, prioritized }
+        let (missing, urgent, is_deferring, ranks, prioritized, next_pieces, are_assemblies_full) =
+            Default::default();
+        Self {
+            order,
+            random,
+            missing,
+            urgent,
+            is_deferring,
+            ranks,
+            prioritized,
+            next_pieces,
+            are_assemblies_full,
+        }
     }
 
-    pub fn set_missing(&mut self, missing: Inventory) {
+    pub fn get_missing(&self) -> &Inventory {
+        &self.missing
+    }
+
+    pub fn get_urgent(&self) -> &Inventory {
+        &self.urgent
+    }
+
+    pub fn is_urgent(&self, item: Item) -> bool {
+        self.urgent.contains(item)
+    }
+
+    pub fn is_needed(&self, piece: &Piece) -> bool {
+        match piece.part {
+            Some(_) => self.next_pieces.contains(piece),
+            None => self.missing.contains(piece.item),
+        }
+    }
+
+    pub fn set_missing(&mut self, urgent: Inventory, deferred: &Inventory) {
+        let mut missing = urgent.clone();
+        deferred.iter_difference(&urgent).for_each(|item| missing.insert(item));
         for kind in ItemKind::ALL {
             self.extend_ranks(kind, missing[kind].get_end());
         }
         self.prioritized.retain(|item| missing.contains(*item));
-        self.missing = missing;
+        (self.missing, self.urgent) = (missing, urgent);
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_deferral(&mut self, is_deferring: bool) -> bool {
+        let is_deferring = is_deferring && !self.urgent.is_empty();
+        std::mem::replace(&mut self.is_deferring, is_deferring) != is_deferring
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_next_pieces(&mut self, pieces: Vec<Piece>, are_assemblies_full: bool) -> bool {
+        let is_changed =
+            (&self.next_pieces, self.are_assemblies_full) != (&pieces, are_assemblies_full);
+        (self.next_pieces, self.are_assemblies_full) = (pieces, are_assemblies_full);
+        is_changed
     }
 
     fn extend_ranks(&mut self, kind: ItemKind, end: u64) {
@@ -87,48 +137,87 @@ impl Selector {
 
     pub fn mark_stored(&mut self, item: Item) {
         self.missing.remove(item);
+        self.urgent.remove(item);
         self.prioritized.retain(|prioritized| *prioritized != item);
     }
 
-    /// Returns the best missing item of `available` that has not been requested.
-    pub fn select_item(&mut self, available: &Inventory) -> Option<Item> {
-        let is_candidate =
-            |item: &Item| available.contains(*item) && !self.requested.contains(*item);
-        if let Some(item) = self.prioritized.iter().copied().rfind(is_candidate) {
-            return Some(item);
+    /// Returns the best piece for a peer with `claims`.
+    pub fn select_piece(&mut self, claims: &Claims, offer: &Offer<Piece>) -> Option<Piece> {
+        let is_among = |piece: &Piece, others: &[&Piece]| {
+            others.iter().any(|it| *it == piece || (it.item == piece.item && piece.part.is_none()))
+        };
+        // A 0.5.3 peer sends an item whole, even if some of it has arrived.
+        let is_possible = |piece: &Piece| {
+            let has_begun = || self.next_pieces.iter().any(|next| next.item == piece.item);
+            claims.items.contains(piece.item)
+                && !is_among(piece, offer.reserved)
+                && if piece.part.is_some() {
+                    !claims.is_legacy
+                } else {
+                    claims.is_legacy || !has_begun()
+                }
+        };
+        let mut prioritized = self.prioritized.iter().rev().map(|&item| Piece { item, part: None });
+        let is_free = |piece: &&Piece| is_possible(piece) && !is_among(piece, offer.slow);
+        let first =
+            prioritized.find(is_possible).or(self.next_pieces.iter().find(is_free).copied());
+        // A second copy costs bytes, so it is only for an idle peer or an item that a client needs.
+        let last =
+            offer.slow.iter().find(|it| offer.is_idle && self.is_needed(it) && is_possible(it));
+        if first.is_some() {
+            return first;
         }
-        let order = self.order;
-        // Blocks would share the link with the responses that the history's verification waits for.
-        let has_urgent_items = ItemKind::HISTORY
-            .into_iter()
-            .any(|kind| self.missing[kind].intersects(&available[kind]));
+        let begun = self.next_pieces.iter().filter(|_| !claims.is_legacy);
+        let excluded = offer.reserved.iter().chain(offer.slow).copied().chain(begun);
+        let mut excluded = Vec::from_iter(excluded.map(|piece| piece.item));
+        excluded.sort_unstable();
+        let item = self.select_item(&claims.items, true, &excluded).or_else(|| {
+            (!self.is_deferring).then(|| self.select_item(&claims.items, false, &excluded))?
+        });
+        item.map(|item| Piece { item, part: None }).or(last.map(|piece| **piece))
+    }
+
+    fn select_item(
+        &mut self,
+        available: &Inventory,
+        is_urgent: bool,
+        excluded: &[Item],
+    ) -> Option<Item> {
+        let (order, are_assemblies_full) = (self.order, self.are_assemblies_full);
+        let has_parts = |kind| matches!(kind, ItemKind::Payloads | ItemKind::Blocks);
         let kinds =
-            ItemKind::ALL.into_iter().filter(|it| *it != ItemKind::Chunk || !has_urgent_items);
+            ItemKind::ALL.into_iter().filter(|kind| !(are_assemblies_full && has_parts(*kind)));
         let mut candidates = kinds.filter_map(|kind| {
-            let index = self.select_index(kind, available)?;
+            let index = self.select_index(kind, available, is_urgent, excluded)?;
             Some((self.ranks[kind as usize][index as usize] / ONE_HOLDER, Item { kind, index }))
         });
         let best = match order {
             // Payloads that the swarm has follow all records, which clients need first.
             DownloadOrder::RarestFirst => candidates.min_by_key(|&(holder_count, item)| {
-                let is_shared_payload = holder_count > 0 && item.kind == ItemKind::Payloads;
-                (is_shared_payload, holder_count, item)
+                (holder_count > 0 && item.kind == ItemKind::Payloads, holder_count, item)
             }),
             DownloadOrder::NewestFirst | DownloadOrder::HoldersOnly => candidates.next(),
         };
         best.map(|(_, item)| item)
     }
 
-    fn select_index(&mut self, kind: ItemKind, available: &Inventory) -> Option<u64> {
-        let (available, missing) = (&available[kind], &self.missing[kind]);
-        let word_count = available.get_word_count().min(missing.get_word_count());
-        let requested = &self.requested[kind];
-        let iter_candidates = |index| {
-            let word = available.get_word(index) & missing.get_word(index);
-            iter_word(index, word & !requested.get_word(index))
-        };
+    /// `excluded` is sorted.
+    fn select_index(
+        &mut self,
+        kind: ItemKind,
+        available: &Inventory,
+        is_urgent: bool,
+        excluded: &[Item],
+    ) -> Option<u64> {
+        let missing = if is_urgent { &self.urgent[kind] } else { &self.missing[kind] };
+        let word_count = available[kind].get_word_count().min(missing.get_word_count());
+        let iter_candidates =
+            |index| iter_word(index, available[kind].get_word(index) & missing.get_word(index));
+        let is_free = |index: &u64| excluded.binary_search(&Item { kind, index: *index }).is_err();
         if self.order != DownloadOrder::RarestFirst {
-            return (0..word_count).rev().find_map(|index| iter_candidates(index).last());
+            return (0..word_count)
+                .rev()
+                .find_map(|index| iter_candidates(index).filter(is_free).last());
         }
         let ranks = &self.ranks[kind as usize];
         let first_word = self.random.random_range(0..=word_count);
@@ -136,7 +225,7 @@ impl Selector {
         for word_index in (first_word..word_count).chain(0..first_word) {
             for index in iter_candidates(word_index) {
                 let rank = ranks[index as usize];
-                if best.is_none_or(|(best_rank, _)| rank < best_rank) {
+                if best.is_none_or(|(best_rank, _)| rank < best_rank) && is_free(&index) {
                     best = Some((rank, index));
                 }
                 scanned_count += 1;

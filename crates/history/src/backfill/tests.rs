@@ -1,33 +1,47 @@
-//! The scheduler against scripted peers. `tests/swarm` runs many schedulers together.
+//! A download and its tracker against scripted peers. `tests/swarm` runs many together.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cassowary_types::Root;
-use cassowary_types::p2p::{LinkLoad, PeerId};
+use cassowary_types::p2p::{LinkLoad, PeerId, RequestId};
 
 use super::*;
+use crate::MAX_CHUNK_BYTES;
+use crate::download::limits::{MIN_WINDOW, TARGET_QUEUEING_DELAY};
+use crate::download::{Failure, Urgency};
+
+fn create_download(missing: &Inventory, options: DownloadOptions) -> ItemDownload {
+    let mut download = ItemDownload::new(options, Urgency::Bulk, RequestId(0));
+    download.set_missing(missing.clone(), &Inventory::default(), Duration::ZERO);
+    download
+}
 
 #[test]
 fn peer_that_timed_out_once_gets_a_turn_among_renewed_forgers() {
-    let (mut scheduler, mut inventory) = (Scheduler::new(Default::default()), Inventory::default());
+    let (mut download, mut inventory) =
+        (create_download(&Inventory::default(), Default::default()), Inventory::default());
     inventory.insert(Item { kind: ItemKind::Records, index: 0 });
-    scheduler.set_missing(inventory.clone());
+    download.set_missing(inventory.clone(), &Inventory::default(), Duration::ZERO);
     let honest_peer = PeerId(Root::ZERO);
     let mut honest_request_count = 0;
     for step in 0..=u8::MAX {
         // The first peer is honest, and each later one is a new identity of a forger.
         let (peer, now) =
             (PeerId(Root::repeat_byte(step)), Duration::from_millis(125) * step.into());
-        scheduler.add_peer(peer, now);
-        scheduler.set_claims(peer, Claims { items: inventory.clone(), ..Claims::default() });
-        for action in scheduler.poll_actions(now) {
+        download.add_peer(peer, now);
+        download.set_claims(
+            peer,
+            Claims { items: inventory.clone(), ..Claims::default() },
+            Duration::ZERO,
+        );
+        for action in download.poll_actions(now) {
             match action {
-                Action::Request { ticket, peer, .. } if peer == honest_peer => {
+                Action::Request { id, peer, .. } if peer == honest_peer => {
                     honest_request_count += 1;
-                    scheduler.handle_failure(ticket, Failure::NoResponse, now);
+                    download.handle_failure(id, Failure::NoResponse, now);
                 }
-                Action::Request { ticket, .. } => scheduler.handle_invalid(ticket),
+                Action::Request { id, .. } => download.handle_failure(id, Failure::Invalid, now),
                 _ => {}
             }
         }
@@ -35,22 +49,22 @@ fn peer_that_timed_out_once_gets_a_turn_among_renewed_forgers() {
     assert!(honest_request_count >= 2);
 }
 
-/// Returns a scheduler that misses `items`, with proven peers that have them.
-fn create_scheduler(items: &Inventory, peer_count: u8) -> Scheduler {
-    let mut scheduler = Scheduler::new(Default::default());
-    scheduler.set_missing(items.clone());
+/// Returns a download that misses `items`, with proven peers that have them.
+fn create_proven_download(items: &Inventory, peer_count: u8) -> ItemDownload {
+    let mut download = create_download(&Inventory::default(), Default::default());
+    download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
     for peer in (0..peer_count).map(|byte| PeerId(Root::repeat_byte(byte))) {
-        scheduler.add_peer(peer, Duration::ZERO);
-        scheduler.mark_proven(peer);
+        download.add_peer(peer, Duration::ZERO);
+        download.tracker.mark_proven(peer);
         let claims = Claims { items: items.clone(), is_downloading: true, ..Claims::default() };
-        scheduler.set_claims(peer, claims);
+        download.set_claims(peer, claims, Duration::ZERO);
     }
-    scheduler
+    download
 }
 
-fn poll_requests(scheduler: &mut Scheduler, now: Duration) -> Vec<(Ticket, Item, PeerId)> {
-    Vec::from_iter(scheduler.poll_actions(now).into_iter().filter_map(|action| match action {
-        Action::Request { ticket, item, peer, .. } => Some((ticket, item, peer)),
+fn poll_requests(download: &mut ItemDownload, now: Duration) -> Vec<(RequestId, Item, PeerId)> {
+    Vec::from_iter(download.poll_actions(now).into_iter().filter_map(|action| match action {
+        Action::Request { id, piece, peer, .. } => Some((id, piece.item, peer)),
         _ => None,
     }))
 }
@@ -60,7 +74,7 @@ const SHORT_ROUND: Duration = Duration::from_millis(100);
 /// Runs `rounds` under `delay`, in which `peer_count` peers deliver `get_bytes(peer_count)`
 /// together. Returns each round's `peer_count`.
 fn count_sources(
-    scheduler: &mut Scheduler,
+    download: &mut ItemDownload,
     rounds: std::ops::Range<u32>,
     round_duration: Duration,
     delay: Duration,
@@ -68,7 +82,7 @@ fn count_sources(
 ) -> Vec<usize> {
     Vec::from_iter(rounds.map(|round| {
         let (requests, now) =
-            (poll_requests(scheduler, round_duration * round), round_duration * (round + 1));
+            (poll_requests(download, round_duration * round), round_duration * (round + 1));
         let peer_count = BTreeSet::from_iter(requests.iter().map(|(.., peer)| peer)).len();
         let load = LinkLoad {
             is_download_capped: false,
@@ -76,65 +90,70 @@ fn count_sources(
             queued_upload_bytes: 0,
             queueing_delay: Some(delay),
         };
-        scheduler.handle_link_load(load, now);
-        for (ticket, ..) in &requests {
-            scheduler.handle_response(*ticket, get_bytes(peer_count) / requests.len(), now);
-            scheduler.handle_failure(*ticket, Failure::Obsolete, now);
+        download.tracker.handle_link_load(load, now);
+        for (id, ..) in &requests {
+            download.tracker.handle_response(
+                *id,
+                [10 * get_bytes(peer_count) / requests.len(); 2],
+                now,
+            );
+            download.handle_verified(*id, false, now);
         }
         peer_count
     }))
 }
 
-fn create_scheduler_with_many_sources() -> Scheduler {
+fn create_download_with_many_sources() -> ItemDownload {
     let mut items = Inventory::default();
     items[ItemKind::Records] = (0..1000).collect();
-    create_scheduler(&items, 40)
+    create_proven_download(&items, 40)
 }
 
 #[test]
 fn window_follows_the_queueing_delay_and_excludes_stragglers() {
-    let mut scheduler = create_scheduler_with_many_sources();
+    let mut download = create_download_with_many_sources();
     let mut get_last_count = |rounds, delay| {
-        count_sources(&mut scheduler, rounds, SHORT_ROUND, delay, |_| 1_000_000).pop()
+        count_sources(&mut download, rounds, SHORT_ROUND, delay, |_| 1_000_000).pop()
     };
-    let long_delay = limits::TARGET_QUEUEING_DELAY * 2;
+    let long_delay = TARGET_QUEUEING_DELAY * 2;
     assert_eq!(get_last_count(0..20, Duration::ZERO), Some(40));
-    assert_eq!(get_last_count(20..40, long_delay), Some(limits::MIN_WINDOW));
+    assert_eq!(get_last_count(20..40, long_delay), Some(MIN_WINDOW));
     assert_eq!(get_last_count(40..60, Duration::ZERO), Some(40));
-    assert_eq!(get_last_count(60..80, long_delay), Some(limits::MIN_WINDOW));
+    assert_eq!(get_last_count(60..80, long_delay), Some(MIN_WINDOW));
     let now = Duration::from_secs(8);
-    let counts = [now, now, now + limits::BASE_REQUEST_TIMEOUT]
-        .map(|now| poll_requests(&mut scheduler, now).len());
-    assert_eq!(counts, [limits::MIN_WINDOW, 0, limits::MIN_WINDOW]);
+    let counts = [now, now, now + limits::REQUEST_TIMEOUT].map(|now| {
+        BTreeSet::from_iter(poll_requests(&mut download, now).iter().map(|it| it.2)).len()
+    });
+    assert_eq!(counts, [MIN_WINDOW, 0, MIN_WINDOW]);
 }
 
 #[test]
 fn window_shrinks_under_delay_from_the_start_of_a_download() {
-    let (mut scheduler, delay) =
-        (create_scheduler_with_many_sources(), limits::TARGET_QUEUEING_DELAY * 2);
-    let counts = count_sources(&mut scheduler, 0..35, SHORT_ROUND, delay, |_| 1_000_000);
-    assert_eq!(counts.last(), Some(&limits::MIN_WINDOW), "{counts:?}");
+    let (mut download, delay) = (create_download_with_many_sources(), TARGET_QUEUEING_DELAY * 2);
+    let counts = count_sources(&mut download, 0..35, SHORT_ROUND, delay, |_| 1_000_000);
+    assert_eq!(counts.last(), Some(&MIN_WINDOW), "{counts:?}");
 }
 
 #[test]
 fn delay_that_the_download_does_not_cause_leaves_most_sources_in_use() {
-    let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
+    let (mut download, delay) = (create_download_with_many_sources(), Duration::from_millis(100));
     let counts =
-        count_sources(&mut scheduler, 0..300, SHORT_ROUND, delay, |peer_count| peer_count * 25_000);
+        count_sources(&mut download, 0..300, SHORT_ROUND, delay, |peer_count| peer_count * 25_000);
     assert!(counts.iter().sum::<usize>() >= 300 * 40 * 6 / 10, "{counts:?}");
 }
 
 #[test]
 fn delay_does_not_keep_a_node_from_using_the_slow_peers_that_it_finds() {
-    let (mut scheduler, delay) = (create_scheduler_with_many_sources(), Duration::from_millis(100));
+    let (mut download, delay) = (create_download_with_many_sources(), Duration::from_millis(100));
     let get_peer = |index| PeerId(Root::repeat_byte(index));
-    let claims = Claims { items: scheduler.get_missing().clone(), ..Claims::default() };
-    (0..40).for_each(|index| scheduler.set_claims(get_peer(index), Claims::default()));
+    let claims = Claims { items: download.get_missing().clone(), ..Claims::default() };
+    (0..40)
+        .for_each(|index| download.set_claims(get_peer(index), Claims::default(), Duration::ZERO));
     let counts = (0..40).flat_map(|index| {
-        scheduler.set_claims(get_peer(index), claims.clone());
+        download.set_claims(get_peer(index), claims.clone(), Duration::ZERO);
         let round = 3 * u32::from(index);
         count_sources(
-            &mut scheduler,
+            &mut download,
             round..round + 3,
             Duration::from_secs(1),
             delay,
@@ -148,14 +167,15 @@ fn delay_does_not_keep_a_node_from_using_the_slow_peers_that_it_finds() {
 fn common_chunks_precede_rare_payloads_of_which_a_joiner_has_a_copy() {
     let mut items = Inventory::default();
     items[ItemKind::Records] = (0..100).collect();
-    let mut scheduler = create_scheduler(&items, 4);
+    let mut download = create_proven_download(&items, 4);
     items[ItemKind::Payloads] = (0..100).collect();
-    scheduler.set_missing(items.clone());
-    scheduler.set_claims(
+    download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
+    download.set_claims(
         PeerId(Root::ZERO),
         Claims { items, is_downloading: true, ..Claims::default() },
+        Duration::ZERO,
     );
-    let requests = poll_requests(&mut scheduler, Duration::ZERO);
+    let requests = poll_requests(&mut download, Duration::ZERO);
     assert!(requests.iter().map(|(_, item, _)| item.kind).eq([ItemKind::Records; 4]));
 }
 
@@ -165,37 +185,44 @@ fn download_beside_silent_peers(are_proven: [bool; 2], claimed_bytes: usize) -> 
     const ITEM_BYTES: usize = 10_000_000;
     let mut items = Inventory::default();
     items[ItemKind::Payloads] = (0..20).collect();
-    let (mut scheduler, honest_peer) =
-        (Scheduler::new(Default::default()), PeerId(Root::repeat_byte(10)));
-    scheduler.set_missing(items.clone());
+    let (mut download, honest_peer) =
+        (create_download(&Inventory::default(), Default::default()), PeerId(Root::repeat_byte(10)));
+    download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
     for peer in (0..=10).map(|byte| PeerId(Root::repeat_byte(byte))) {
-        scheduler.add_peer(peer, Duration::ZERO);
-        scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+        download.add_peer(peer, Duration::ZERO);
+        download.set_claims(
+            peer,
+            Claims { items: items.clone(), ..Claims::default() },
+            Duration::ZERO,
+        );
         if are_proven[usize::from(peer == honest_peer)] {
-            scheduler.mark_proven(peer);
+            download.tracker.mark_proven(peer);
         }
     }
     let (mut now, mut endings) = (Duration::ZERO, Vec::new());
-    while !scheduler.get_missing().is_empty() && now < Duration::from_secs(3600) {
-        for action in scheduler.poll_actions(now) {
-            let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else { continue };
+    while !download.get_missing().is_empty() && now < Duration::from_secs(3600) {
+        for action in download.poll_actions(now) {
+            let Action::Request { id, peer, max_bytes, .. } = action else { continue };
             let byte_count = if peer == honest_peer { ITEM_BYTES } else { claimed_bytes };
             endings.push(match peer == honest_peer {
-                _ if max_bytes < byte_count => {
-                    (now, ticket, Some(Failure::TooLarge { byte_count }))
-                }
-                true => (now + Duration::from_secs(2), ticket, None),
-                false => (now + timeout, ticket, Some(Failure::NoResponse)),
+                _ if max_bytes < byte_count => (now, id, Some(Failure::TooLarge { byte_count })),
+                true => (now + Duration::from_secs(2), id, None),
+                false => (now + limits::REQUEST_TIMEOUT, id, Some(Failure::NoResponse)),
             });
         }
-        assert!(scheduler.get_load().1 <= limits::MAX_RESERVED_BYTES);
+        assert!(download.tracker.get_load().1 <= limits::RESERVED_POOL.max_bytes);
         now += SHORT_ROUND;
-        for (_, ticket, failure) in endings.extract_if(.., |(time, ..)| *time <= now) {
+        for (end_time, id, _) in endings.iter().filter(|(.., failure)| failure.is_none()) {
+            let remaining_bytes =
+                end_time.saturating_sub(now).as_millis() as usize * (ITEM_BYTES / 2000);
+            download.tracker.handle_progress(*id, ITEM_BYTES - remaining_bytes, now);
+        }
+        for (_, id, failure) in endings.extract_if(.., |(time, ..)| *time <= now) {
             if let Some(failure) = failure {
-                scheduler.handle_failure(ticket, failure, now);
+                download.handle_failure(id, failure, now);
             } else {
-                scheduler.handle_response(ticket, ITEM_BYTES, now);
-                scheduler.handle_stored(ticket, now);
+                download.tracker.handle_response(id, [ITEM_BYTES; 2], now);
+                download.handle_verified(id, true, now);
             }
         }
     }
@@ -204,7 +231,7 @@ fn download_beside_silent_peers(are_proven: [bool; 2], claimed_bytes: usize) -> 
 
 #[test]
 fn silent_peers_do_not_delay_the_large_responses_of_a_proven_source() {
-    for claimed_bytes in [4_000_000, 6_000_000, 10_000_000, limits::MAX_RESPONSE_BYTES] {
+    for claimed_bytes in [4_000_000, 6_000_000, 10_000_000, MAX_CHUNK_BYTES] {
         let duration = download_beside_silent_peers([false, true], claimed_bytes);
         assert!(duration < Duration::from_secs(50), "{duration:?} with {claimed_bytes} bytes");
     }
@@ -226,17 +253,16 @@ fn large_response_gets_its_turn_among_smaller_ones_of_silent_peers() {
 
 #[test]
 fn source_stays_proven_across_one_reconnection_for_each_delivery() {
-    let (mut scheduler, now) = (create_scheduler_with_many_sources(), Duration::ZERO);
-    let (ticket, _, peer) = poll_requests(&mut scheduler, now)[0];
-    scheduler.handle_response(ticket, 1000, now);
-    scheduler.handle_stored(ticket, now);
-    let (ticket, ..) =
-        poll_requests(&mut scheduler, now).into_iter().find(|it| it.2 == peer).unwrap();
+    let (mut download, now) = (create_download_with_many_sources(), Duration::ZERO);
+    let (id, _, peer) = poll_requests(&mut download, now)[0];
+    download.tracker.handle_response(id, [1000; 2], now);
+    download.handle_verified(id, true, now);
+    let (id, ..) = poll_requests(&mut download, now).into_iter().find(|it| it.2 == peer).unwrap();
     for is_proven in [true, false] {
-        scheduler.remove_peer(peer);
-        scheduler.add_peer(peer, SHORT_ROUND);
-        scheduler.handle_failure(ticket, Failure::NoResponse, SHORT_ROUND);
-        assert_eq!(scheduler.iter_proven_peers().any(|proven| proven == peer), is_proven);
+        download.remove_peer(peer, Duration::ZERO);
+        download.add_peer(peer, SHORT_ROUND);
+        download.handle_failure(id, Failure::NoResponse, SHORT_ROUND);
+        assert_eq!(download.tracker.iter_proven_peers().any(|proven| proven == peer), is_proven);
     }
 }
 
@@ -245,35 +271,33 @@ type PoolCase = (u8, usize, usize);
 
 /// The hostile peers fill the pool of large probes, the bytes of all probes, or their count.
 const POOL_CASES: [PoolCase; 3] =
-    [(2, limits::MAX_RESPONSE_BYTES, 10 << 20), (14, 4 << 20, 1000), (40, 1000, 1000)];
+    [(2, MAX_CHUNK_BYTES, 10 << 20), (14, 4 << 20, 1000), (40, 1000, 1000)];
 
 #[test]
-fn requests_that_outlast_their_timeout_do_not_exclude_a_new_peer() {
+fn trickling_peers_do_not_exclude_a_new_peer() {
     for case in POOL_CASES {
-        let delay = measure_honest_peer_delay(case, 3000, None, |_| true);
+        let delay = measure_honest_peer_delay(case, 3000, None, |_| Some(Duration::ZERO));
         assert!(delay <= Duration::from_secs(5), "{case:?}: {delay:?}");
     }
 }
 
 #[test]
-fn requests_that_outlast_their_timeout_do_not_exclude_a_peer_that_has_timed_out_once() {
+fn trickling_peers_do_not_exclude_a_peer_that_has_timed_out_once() {
     for case in POOL_CASES {
         for connection_time_s in [3000, 30_000] {
-            let mut has_timed_out = false;
-            let is_answered = |_| std::mem::replace(&mut has_timed_out, true);
-            let delay = measure_honest_peer_delay(case, connection_time_s, None, is_answered);
-            assert!(delay <= Duration::from_secs(600), "the honest peer waited for {delay:?}");
+            let get_duration = |request_count| (request_count > 0).then_some(Duration::ZERO);
+            let delay = measure_honest_peer_delay(case, connection_time_s, None, get_duration);
+            assert!(delay <= Duration::from_secs(600), "{case:?}: {delay:?}");
         }
     }
 }
 
 #[test]
-fn extra_probes_do_not_keep_a_slow_peer_from_its_doubled_timeout() {
+fn trickling_peers_do_not_keep_a_slow_peer_from_finishing() {
     for hostile_count in [1, 2] {
-        let case = (hostile_count, limits::MAX_RESPONSE_BYTES, 10 << 20);
-        let delay =
-            measure_honest_peer_delay(case, 300, None, |timeout_factor| timeout_factor >= 4);
-        assert!(delay <= Duration::from_secs(10_000), "{case:?}: {delay:?}");
+        let case = (hostile_count, MAX_CHUNK_BYTES, 10 << 20);
+        let delay = measure_honest_peer_delay(case, 300, None, |_| Some(Duration::from_secs(208)));
+        assert!(delay <= Duration::from_secs(1000), "{case:?}: {delay:?}");
     }
 }
 
@@ -281,63 +305,70 @@ fn extra_probes_do_not_keep_a_slow_peer_from_its_doubled_timeout() {
 fn peers_that_always_refuse_as_busy_do_not_exclude_a_new_peer() {
     for case in POOL_CASES {
         for refusal_delay in [2, 10].map(Duration::from_secs) {
-            let delay = measure_honest_peer_delay(case, 3000, Some(refusal_delay), |_| true);
+            let delay = measure_honest_peer_delay(case, 3000, Some(refusal_delay), |_| {
+                Some(Duration::ZERO)
+            });
             assert!(delay <= Duration::from_secs(60), "{case:?}, {refusal_delay:?}: {delay:?}");
         }
     }
 }
 
-/// Returns the time from an honest peer's connection to the first request that it answers, or
-/// `Duration::MAX`. `is_answered` gets the request's timeout factor. The hostile peers refuse as busy
-/// after `refusal_delay`, or else trickle.
+/// Returns the time from an honest peer's connection to its first complete response, or `Duration::MAX`.
+/// `get_duration` gets the number of its earlier requests, and returns `None` for a lost one. The hostile peers
+/// refuse as busy after `refusal_delay`, or else send 1 KiB a second.
 fn measure_honest_peer_delay(
     (hostile_count, claimed_bytes, item_bytes): PoolCase,
     connection_time_s: u64,
     refusal_delay: Option<Duration>,
-    mut is_answered: impl FnMut(u32) -> bool,
+    get_duration: impl Fn(u32) -> Option<Duration>,
 ) -> Duration {
-    let mut items = Inventory::default();
-    items[ItemKind::Records] = (0..1000).collect();
-    let mut scheduler = create_scheduler(&items, 0);
-    let add_peer = |scheduler: &mut Scheduler, peer, now| {
-        scheduler.add_peer(peer, now);
-        scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
-    };
-    for byte in 1..=hostile_count {
-        add_peer(&mut scheduler, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
-    }
+    let mut download = create_download_with_new_peers(1000, hostile_count);
     let (honest_peer, connection_time) =
-        (PeerId(Root::ZERO), Duration::from_secs(connection_time_s));
-    let (mut failures, mut timeout_factors) = (BTreeMap::new(), BTreeMap::new());
-    let served_time = (0..connection_time_s + 20_000).map(Duration::from_secs).find(|&now| {
+        (PeerId(Root::repeat_byte(u8::MAX)), Duration::from_secs(connection_time_s));
+    // The start, the bytes a second, the end and the failure of each request.
+    let (mut transfers, mut honest_request_count) = (BTreeMap::new(), 0);
+    for now in (0..connection_time_s + 20_000).map(Duration::from_secs) {
         if now == connection_time {
-            add_peer(&mut scheduler, honest_peer, now);
+            connect_holder(&mut download, u8::MAX, now);
         }
-        for (ticket, (_, failure)) in failures.extract_if(.., |_, (time, _)| *time <= now) {
-            scheduler.handle_failure(ticket, failure, now);
+        for (id, (.., failure)) in
+            transfers.extract_if(.., |_, (_, _, end_time, _)| *end_time <= now)
+        {
+            let Some(failure) = failure else { return now - connection_time };
+            download.handle_failure(id, failure, now);
         }
-        for action in scheduler.poll_actions(now) {
-            let Action::Request { ticket, peer, max_bytes, timeout, .. } = action else {
-                continue;
-            };
-            let byte_count = if peer == honest_peer { item_bytes } else { claimed_bytes };
-            let peer_factor = timeout_factors.entry(peer).or_insert(1);
-            let factor = if scheduler.has_fixed_timeout(ticket) { 1 } else { *peer_factor };
-            if byte_count > max_bytes {
-                scheduler.handle_failure(ticket, Failure::TooLarge { byte_count }, now);
-            } else if peer == honest_peer && is_answered(factor) {
-                return true;
-            } else if let Some(delay) = refusal_delay {
-                failures.insert(ticket, (now + delay, Failure::Busy));
-            } else {
-                *peer_factor = (2 * factor).max(*peer_factor);
-                failures.insert(ticket, (now + timeout * factor, Failure::NoResponse));
+        for (id, (start_time, rate, ..)) in &transfers {
+            let seconds = now.saturating_sub(*start_time).as_secs() as usize;
+            download.tracker.handle_progress(*id, rate * seconds, now);
+        }
+        for action in download.poll_actions(now) {
+            if let Action::Cancel(id) = action {
+                transfers.remove(&id);
             }
+            let Action::Request { id, peer, max_bytes, .. } = action else { continue };
+            let byte_count = if peer == honest_peer { item_bytes } else { claimed_bytes };
+            if byte_count > max_bytes {
+                download.handle_failure(id, Failure::TooLarge { byte_count }, now);
+                continue;
+            }
+            let (rate, duration, failure) = match (peer == honest_peer, refusal_delay) {
+                (true, _) => match get_duration(honest_request_count) {
+                    Some(duration) => {
+                        (item_bytes / duration.as_secs().max(1) as usize, duration, None)
+                    }
+                    None => (0, limits::REQUEST_TIMEOUT, Some(Failure::NoResponse)),
+                },
+                (false, Some(delay)) => (0, delay, Some(Failure::Busy)),
+                (false, None) => {
+                    (1024, Duration::from_secs(max_bytes as u64 / 1024), Some(Failure::NoResponse))
+                }
+            };
+            honest_request_count += u32::from(peer == honest_peer);
+            transfers.insert(id, (now, rate, now + duration, failure));
         }
-        assert!(scheduler.get_load().1 <= limits::MAX_RESERVED_BYTES);
-        false
-    });
-    served_time.map_or(Duration::MAX, |time| time - connection_time)
+        assert!(download.tracker.get_load().1 <= limits::RESERVED_POOL.max_bytes);
+    }
+    Duration::MAX
 }
 
 #[test]
@@ -347,12 +378,18 @@ fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
     {
         let mut items = Inventory::default();
         items[ItemKind::Records] = (0..item_count).collect();
-        let mut scheduler =
-            Scheduler::new(SchedulerOptions { download_mbit_s: Some(0.2), ..Default::default() });
-        scheduler.set_missing(items.clone());
+        let mut download = create_download(
+            &Inventory::default(),
+            DownloadOptions { download_mbit_s: Some(0.2), ..Default::default() },
+        );
+        download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
         for peer in (0..24).map(|byte| PeerId(Root::repeat_byte(byte))) {
-            scheduler.add_peer(peer, Duration::ZERO);
-            scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+            download.add_peer(peer, Duration::ZERO);
+            download.set_claims(
+                peer,
+                Claims { items: items.clone(), ..Claims::default() },
+                Duration::ZERO,
+            );
         }
         let load = LinkLoad {
             upload_rate: None,
@@ -361,8 +398,8 @@ fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
             is_download_capped,
         };
         let counts = (0..150).map(|round| {
-            let request_count = poll_requests(&mut scheduler, SHORT_ROUND * round).len();
-            scheduler.handle_link_load(load, SHORT_ROUND * (round + 1));
+            let request_count = poll_requests(&mut download, SHORT_ROUND * round).len();
+            download.tracker.handle_link_load(load, SHORT_ROUND * (round + 1));
             request_count
         });
         assert_eq!(counts.sum::<usize>(), expected_count, "{item_count} items, {load:?}");
@@ -372,35 +409,39 @@ fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
 /// Returns when a holder of the only missing item gets a request, beside 48 silent peers
 /// that connected before it. `is_connected` gets the number of each step of 250 ms.
 fn measure_wait_among_silent_peers(is_proven: bool, is_connected: fn(u64) -> bool) -> Duration {
-    let (mut scheduler, mut items) = (Scheduler::new(Default::default()), Inventory::default());
+    let (mut download, mut items) =
+        (create_download(&Inventory::default(), Default::default()), Inventory::default());
     items.insert(Item { kind: ItemKind::Period, index: 0 });
-    scheduler.set_missing(items.clone());
-    let connect_peer = |scheduler: &mut Scheduler, peer, now| {
-        scheduler.add_peer(peer, now);
-        scheduler.set_claims(peer, Claims { items: items.clone(), ..Claims::default() });
+    download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
+    let connect_peer = |download: &mut ItemDownload, peer, now| {
+        download.add_peer(peer, now);
+        download.set_claims(
+            peer,
+            Claims { items: items.clone(), ..Claims::default() },
+            Duration::ZERO,
+        );
     };
     for byte in 0..48 {
-        connect_peer(&mut scheduler, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
+        connect_peer(&mut download, PeerId(Root::repeat_byte(byte)), Duration::ZERO);
     }
-    let (holder, mut open_tickets) = (PeerId(Root::repeat_byte(u8::MAX)), Vec::new());
+    let (holder, mut open_ids) = (PeerId(Root::repeat_byte(u8::MAX)), Vec::new());
     for step in 0..4 * 120 {
         let now = Duration::from_millis(250 * step);
         match is_connected(step) {
-            true => connect_peer(&mut scheduler, holder, now),
-            false => scheduler.remove_peer(holder),
+            true if step > 0 && is_connected(step - 1) => {}
+            true => connect_peer(&mut download, holder, now),
+            false => download.remove_peer(holder, now),
         }
         if is_proven {
-            scheduler.mark_proven(holder);
+            download.tracker.mark_proven(holder);
         }
-        for (ticket, _) in open_tickets.extract_if(.., |(_, deadline)| *deadline <= now) {
-            scheduler.handle_failure(ticket, Failure::NoResponse, now);
+        for (id, _) in open_ids.extract_if(.., |(_, deadline)| *deadline <= now) {
+            download.handle_failure(id, Failure::NoResponse, now);
         }
-        for action in scheduler.poll_actions(now) {
+        for action in download.poll_actions(now) {
             match action {
                 Action::Request { peer, .. } if peer == holder => return now,
-                Action::Request { ticket, timeout, .. } => {
-                    open_tickets.push((ticket, now + timeout))
-                }
+                Action::Request { id, .. } => open_ids.push((id, now + limits::REQUEST_TIMEOUT)),
                 _ => {}
             }
         }
@@ -420,47 +461,54 @@ fn peer_that_is_evicted_after_4_s_gets_a_turn_among_silent_peers() {
     assert!(wait < Duration::from_secs(5), "{wait:?}");
 }
 
-/// Returns a scheduler that misses `item_count` chunks, with unproven peers that announce them.
-fn create_scheduler_with_new_peers(item_count: u64, peer_count: u8) -> Scheduler {
+/// Returns a download that misses `item_count` chunks, with unproven peers that announce them.
+fn create_download_with_new_peers(item_count: u64, peer_count: u8) -> ItemDownload {
     let mut items = Inventory::default();
     items[ItemKind::Records] = (0..item_count).collect();
-    let mut scheduler = create_scheduler(&items, 0);
-    (0..peer_count).for_each(|byte| _ = connect_holder(&mut scheduler, byte, Duration::ZERO));
-    scheduler
+    let mut download = create_proven_download(&items, 0);
+    (0..peer_count).for_each(|byte| _ = connect_holder(&mut download, byte, Duration::ZERO));
+    download
 }
 
-fn connect_holder(scheduler: &mut Scheduler, byte: u8, now: Duration) -> PeerId {
-    let (peer, items) = (PeerId(Root::repeat_byte(byte)), scheduler.get_missing().clone());
-    scheduler.add_peer(peer, now);
-    scheduler.set_claims(peer, Claims { items, ..Claims::default() });
+fn connect_holder(download: &mut ItemDownload, byte: u8, now: Duration) -> PeerId {
+    let (peer, items) = (PeerId(Root::repeat_byte(byte)), download.get_missing().clone());
+    download.add_peer(peer, now);
+    download.set_claims(peer, Claims { items, ..Claims::default() }, Duration::ZERO);
     peer
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    /// Expected failure: `journal/bugs/F360-trial-probe-drops-straggler-mark.md`.
-    #[test]
-    #[should_panic(expected = "F360: the straggler is not repeated")]
-    fn straggler_is_repeated_after_its_copy_fails_during_a_trial_probe() {
-        let mut scheduler = create_scheduler_with_new_peers(1, 2);
-        poll_requests(&mut scheduler, Duration::ZERO);
-        let (copy_ticket, _, copy_peer) = poll_requests(&mut scheduler, Duration::from_secs(2))[0];
-        let now = Duration::from_secs(3);
-        let trial_peer = connect_holder(&mut scheduler, 2, now);
-        let (trial_ticket, ..) = poll_requests(&mut scheduler, now)[0];
-        assert!(scheduler.has_fixed_timeout(trial_ticket));
-        for (ticket, peer) in [(copy_ticket, copy_peer), (trial_ticket, trial_peer)] {
-            scheduler.remove_peer(peer);
-            scheduler.handle_failure(ticket, Failure::NoResponse, now);
-        }
-        let source = connect_holder(&mut scheduler, 3, now);
-        scheduler.mark_proven(source);
-        assert_eq!(
-            poll_requests(&mut scheduler, now).len(),
-            1,
-            "F360: the straggler is not repeated"
-        );
+#[test]
+fn overdue_request_is_repeated_after_its_copies_have_failed() {
+    let mut download = create_download_with_new_peers(1, 2);
+    poll_requests(&mut download, Duration::ZERO);
+    let (copy_id, _, copy_peer) = poll_requests(&mut download, Duration::from_secs(2))[0];
+    let now = Duration::from_secs(3);
+    let new_peer = connect_holder(&mut download, 2, now);
+    let (new_id, ..) = poll_requests(&mut download, now)[0];
+    for (id, peer) in [(copy_id, copy_peer), (new_id, new_peer)] {
+        download.remove_peer(peer, now);
+        download.handle_failure(id, Failure::NoResponse, now);
     }
+    let source = connect_holder(&mut download, 3, now);
+    download.tracker.mark_proven(source);
+    assert_eq!(poll_requests(&mut download, now).len(), 1);
+}
+
+#[test]
+fn deferred_items_wait_until_no_urgent_one_arrives() {
+    let (mut urgent, mut deferred) = (Inventory::default(), Inventory::default());
+    urgent[ItemKind::Records] = (0..2).collect();
+    deferred[ItemKind::Blocks] = (0..10).collect();
+    let mut download = create_proven_download(&deferred, 1);
+    download.set_missing(urgent, &deferred, Duration::ZERO);
+    connect_holder(&mut download, 1, Duration::ZERO);
+    let [(id, item, _)] = poll_requests(&mut download, Duration::ZERO)[..] else { panic!() };
+    assert_eq!(item.kind, ItemKind::Records);
+    let now = Duration::from_secs(1);
+    download.handle_verified(id, true, now);
+    let count_blocks = |download: &mut ItemDownload, now| {
+        poll_requests(download, now).iter().filter(|it| it.1.kind == ItemKind::Blocks).count()
+    };
+    let times = [now, now + limits::DOWNLOAD_STALL_TIME / 2, now + limits::DOWNLOAD_STALL_TIME];
+    assert_eq!(times.map(|now| count_blocks(&mut download, now).min(1)), [0, 0, 1]);
 }

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_state::{Anchor, Registry};
-use cassowary_types::p2p::{PeerId, Refusal, RequestError};
+use cassowary_types::p2p::{PeerId, Refusal, RequestError, RequestId};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp};
 
 use super::assembly::Assembly;
 use crate::backfill::limits::{MIN_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
 use crate::backfill::{
-    Action, Claims, Inventory, Item, ItemKind, ItemSet, Scheduler, SchedulerOptions, Ticket,
+    Action, Claims, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, ItemSet, Piece,
 };
+use crate::download::{Failure, Urgency};
 use crate::messages::{
     CheckpointPieceRequest, CheckpointStatus, CheckpointStatusRequest, HistoryQuery,
 };
@@ -52,9 +53,9 @@ pub enum CheckpointError {
     Cancelled,
 }
 
-/// The caller sends the actions of `scheduler` and reports their failures to it.
+/// The caller sends the actions of `pieces` and reports their failures to it.
 pub struct CheckpointDownload {
-    pub scheduler: Scheduler,
+    pub pieces: ItemDownload,
     checkpoint: Checkpoint,
     assembly: Assembly,
     /// Each peer's latest answer to a status request.
@@ -77,14 +78,14 @@ impl CheckpointDownload {
         checkpoint: Checkpoint,
         config: NetworkConfig,
         registry: Option<Arc<Registry>>,
-        options: SchedulerOptions,
+        (options, first_request_id): (DownloadOptions, RequestId),
         now: Timestamp,
     ) -> Self {
         let assembly = Assembly::new(checkpoint, config, registry);
-        let mut scheduler = Scheduler::new(options);
-        scheduler.set_missing(to_inventory(assembly.get_missing_pieces()));
+        let mut pieces = ItemDownload::new(options, Urgency::CatchUp, first_request_id);
+        pieces.set_missing(to_inventory(assembly.get_missing_pieces()), &Inventory::default(), now);
         Self {
-            scheduler,
+            pieces,
             checkpoint,
             assembly,
             answers: BTreeMap::new(),
@@ -99,8 +100,8 @@ impl CheckpointDownload {
         self.checkpoint
     }
 
-    pub fn remove_peer(&mut self, peer: PeerId) {
-        self.scheduler.remove_peer(peer);
+    pub fn remove_peer(&mut self, peer: PeerId, now: Timestamp) {
+        self.pieces.remove_peer(peer, now);
         self.answers.remove(&peer);
         self.replaying_peers.remove(&peer);
         self.refusal_time.take_if(|_| self.answers.is_empty());
@@ -111,13 +112,8 @@ impl CheckpointDownload {
         // Holders have few connections, so a joiner that has found one leaves the others free.
         let has_source = self.answers.values().any(Result::is_ok)
             && now < self.last_progress_time + SEARCH_DELAY;
-        let mut actions = self.scheduler.poll_actions(now);
-        actions.retain(|action| match action {
-            Action::FindPeers => !has_source,
-            // The download is too short to need protected peers.
-            Action::Protect { .. } => false,
-            _ => true,
-        });
+        let mut actions = self.pieces.poll_actions(now);
+        actions.retain(|action| !has_source || *action != Action::FindPeers);
         actions
     }
 
@@ -161,11 +157,11 @@ impl CheckpointDownload {
         let answer = match result {
             Ok(status) => Ok(status),
             Err(RequestError::Refused(refusal)) => Err(refusal),
-            Err(_) => return self.scheduler.finish_poll(peer, now + POLL_RETRY_INTERVAL),
+            Err(_) => return self.pieces.finish_poll(peer, now + POLL_RETRY_INTERVAL),
         };
         let piece_count = if answer == Ok(CheckpointStatus::Ready) { MAX_PIECE_COUNT } else { 0 };
         let items = to_inventory((0..piece_count).collect());
-        self.scheduler.set_claims(peer, Claims { items, ..Claims::default() });
+        self.pieces.set_claims(peer, Claims { items, ..Claims::default() }, now);
         let previous_answer = self.answers.insert(peer, answer);
         let interval = match answer {
             // The next request may start the replay.
@@ -176,7 +172,7 @@ impl CheckpointDownload {
             // A peer that refuses may be joining from an earlier checkpoint, and then soon serves it.
             _ => POLL_RETRY_INTERVAL,
         };
-        self.scheduler.finish_poll(peer, now + interval);
+        self.pieces.finish_poll(peer, now + interval);
 
         let is_refusal = |answer: &Result<_, Refusal>| answer.is_err_and(|r| r != Refusal::Busy);
         let is_refused = self.answers.values().all(is_refusal);
@@ -196,25 +192,32 @@ impl CheckpointDownload {
         }
     }
 
-    /// Verifies a piece and ends its ticket. The error names the peer to ban and the reason. That
+    /// Verifies a piece and ends its request. The error names the peer to ban and the reason. That
     /// can be the sender of an earlier piece.
     pub fn handle_piece(
         &mut self,
-        ticket: Ticket,
+        id: RequestId,
         peer: PeerId,
-        item: Item,
         bytes: &[u8],
         now: Timestamp,
     ) -> Result<(), (PeerId, String)> {
-        self.scheduler.handle_response(ticket, bytes.len(), now);
+        let Some(&Piece { item, .. }) =
+            self.pieces.tracker.handle_response(id, [bytes.len(); 2], now)
+        else {
+            return Ok(());
+        };
         if let Err(reason) = self.assembly.add_piece(peer, item.index, bytes) {
-            self.scheduler.handle_invalid(ticket);
+            self.pieces.handle_failure(id, Failure::Invalid, now);
             return Err((peer, reason));
         }
-        self.scheduler.handle_stored(ticket, now);
+        self.pieces.handle_verified(id, true, now);
         self.last_progress_time = now;
         let outcome = self.assembly.try_finish();
-        self.scheduler.set_missing(to_inventory(self.assembly.get_missing_pieces()));
+        self.pieces.set_missing(
+            to_inventory(self.assembly.get_missing_pieces()),
+            &Inventory::default(),
+            now,
+        );
         self.result = outcome?;
         Ok(())
     }
@@ -237,10 +240,11 @@ mod tests {
     fn search_for_a_checkpoint_source_stays_frequent() {
         let config = ChainBuilder::new(1, 64).get_config().clone();
         let options =
-            SchedulerOptions { order: DownloadOrder::default(), seed: 1, download_mbit_s: None };
+            DownloadOptions { order: DownloadOrder::default(), seed: 1, download_mbit_s: None };
         let checkpoint = config.get_genesis_checkpoint();
         let mut now = Timestamp::ZERO;
-        let mut download = CheckpointDownload::new(checkpoint, config, None, options, now);
+        let mut download =
+            CheckpointDownload::new(checkpoint, config, None, (options, RequestId(0)), now);
         for _ in 0..100 {
             let actions = download.poll_actions(now);
             assert!(actions.iter().any(|action| matches!(action, Action::FindPeers)), "at {now:?}");

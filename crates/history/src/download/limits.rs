@@ -15,7 +15,7 @@ pub const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(600);
 pub const TARGET_LATENCY: Duration = Duration::from_millis(750);
 pub const MAX_REQUESTS_PER_PEER: usize = 12;
 /// Limit of the requests that are in flight or being verified, as a multiple of those in flight.
-pub const OPEN_REQUEST_FACTOR: usize = 4;
+pub const OPEN_REQUEST_FACTOR: usize = 3;
 
 /// A request is overdue for a peer that would be this many times as fast.
 pub const SPEEDUP_FACTOR: u32 = 2;
@@ -27,6 +27,13 @@ pub const SILENT_COPIES_PER_DELAY: u32 = 4;
 pub const RETAINED_SILENT_REQUESTS: usize = 2;
 /// One trial may run, and one more for each this many requests that are receiving.
 pub const RECEIVING_REQUESTS_PER_TRIAL: usize = 6;
+/// No trial starts for this time after one has only taken its bytes from the other requests.
+pub const SATURATION_PAUSE: u32 = 3;
+/// A trial with fewer bytes shows no rate.
+pub const MIN_TRIAL_BYTES: usize = 16 * 1024;
+/// A peer whose verified rate is this multiple of a request's needs no free trial to repeat it. Its trial, and
+/// one with this multiple of its rival's bytes, can win on a saturated link too.
+pub const CLEAR_SPEEDUP_FACTOR: usize = 4;
 /// The rate of a shorter and faster response shows only the latency, and excludes no trial.
 pub const MIN_MEASURED_BYTES: usize = 128 * 1024;
 /// After this time, a low rate no longer excludes its peer from a trial.

@@ -4,7 +4,7 @@
 //! download, reads and backfill each own a `RequestTracker`, and only select what a peer is asked for.
 //! See `docs/backfill.md` and `journal/request-tracker.md`.
 
-mod limits;
+pub(crate) mod limits;
 mod link;
 mod payload_pieces;
 mod peer;
@@ -12,7 +12,7 @@ mod quota;
 mod request;
 mod tracker;
 
-pub use limits::{MAX_PIECE_RESPONSE_BYTES, MAX_REQUESTS_PER_PEER, MIN_PIECE_BYTES};
+pub use limits::{MAX_PIECE_RESPONSE_BYTES, MIN_PIECE_BYTES, OPEN_REQUEST_FACTOR};
 pub use payload_pieces::*;
 pub use request::{Failure, NewRequest, Offer, Selection, Subject, TrackerEvent};
 pub use tracker::{RequestTracker, TrackerOptions, Urgency};

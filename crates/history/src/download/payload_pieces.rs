@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cassowary_types::merkle::merkleize_bytes;
-use cassowary_types::{ENVELOPE_PREFIX_BYTES, Encode, PLAIN_SHARD_DEPTH, PayloadHeader};
+use cassowary_types::{ENVELOPE_PREFIX_BYTES, Encode, PLAIN_SHARD_DEPTH, PayloadHeader, Root};
 use ssz_derive::{Decode, Encode};
 
 use super::MIN_PIECE_BYTES;
@@ -61,6 +61,7 @@ fn get_envelope_bytes(header: &PayloadHeader) -> usize {
 /// Only `verify_payload_piece` constructs one.
 #[derive(Clone, Debug)]
 pub struct VerifiedPayloadPiece {
+    block_root: Root,
     index: u32,
     bytes: Bytes,
 }
@@ -79,7 +80,11 @@ pub fn verify_payload_piece(
     let mut subtrees = bytes.chunks(subtree_bytes).zip(header.piece_roots.get(first_root..)?);
     let is_valid = bytes.len() == range.len()
         && subtrees.all(|(subtree, root)| merkleize_bytes(subtree, height) == *root);
-    is_valid.then_some(VerifiedPayloadPiece { index, bytes })
+    is_valid.then_some(VerifiedPayloadPiece {
+        block_root: header.envelope.message.beacon_block_root,
+        index,
+        bytes,
+    })
 }
 
 /// A payload whose header is verified, and whose pieces are arriving.
@@ -105,14 +110,6 @@ impl PayloadAssembly {
         get_envelope_bytes(&self.header)
     }
 
-    pub fn get_piece_bytes(&self, index: u32) -> usize {
-        get_payload_piece_range(self.get_envelope_bytes(), index).map_or(0, |range| range.len())
-    }
-
-    pub fn count_held_bytes(&self) -> usize {
-        self.pieces.iter().flatten().map(Bytes::len).sum()
-    }
-
     pub fn is_missing(&self, index: u32) -> bool {
         matches!(self.pieces.get(index as usize), Some(None))
     }
@@ -121,9 +118,10 @@ impl PayloadAssembly {
         (0..self.pieces.len() as u32).filter(|index| self.is_missing(*index))
     }
 
-    /// `piece` must be verified against this payload's header.
+    /// A piece of another block's payload is ignored.
     pub fn add_piece(&mut self, piece: VerifiedPayloadPiece) {
-        if let Some(slot) = self.pieces.get_mut(piece.index as usize) {
+        let is_own = piece.block_root == self.header.envelope.message.beacon_block_root;
+        if let Some(slot) = self.pieces.get_mut(piece.index as usize).filter(|_| is_own) {
             *slot = Some(piece.bytes);
         }
     }
@@ -133,10 +131,10 @@ impl PayloadAssembly {
     }
 
     /// Returns the encoded envelope of a complete assembly.
-    pub fn into_envelope(self) -> Bytes {
+    pub fn encode_envelope(&self) -> Bytes {
         let mut envelope = Vec::with_capacity(self.get_envelope_bytes());
         self.header.envelope.ssz_append(&mut envelope);
-        self.pieces.into_iter().flatten().for_each(|piece| envelope.extend_from_slice(&piece));
+        self.pieces.iter().flatten().for_each(|piece| envelope.extend_from_slice(piece));
         envelope.into()
     }
 }
@@ -167,10 +165,10 @@ impl<Key: PartialEq> PayloadAssemblies<Key> {
         self.entries.retain(|(key, ..)| is_needed(key));
     }
 
-    /// At the limit, it replaces the assembly that has waited longest for a piece.
-    pub fn add_header(&mut self, key: Key, header: PayloadHeader) {
+    /// Returns whether it is new. At the limit, it replaces the assembly that has waited longest for a piece.
+    pub fn add_header(&mut self, key: Key, header: PayloadHeader) -> bool {
         if self.get(&key).is_some() {
-            return;
+            return false;
         }
         let stalest = self.entries.iter().enumerate().min_by_key(|(_, entry)| entry.2);
         if let Some((index, _)) = stalest.filter(|_| self.entries.len() >= self.max_count) {
@@ -178,6 +176,7 @@ impl<Key: PartialEq> PayloadAssemblies<Key> {
         }
         self.piece_count = self.piece_count.saturating_add(1);
         self.entries.push((key, PayloadAssembly::new(header), self.piece_count));
+        true
     }
 
     /// Returns the envelope if `piece` completes it.
@@ -187,7 +186,7 @@ impl<Key: PartialEq> PayloadAssemblies<Key> {
         self.piece_count = self.piece_count.saturating_add(1);
         *last_count = self.piece_count;
         assembly.add_piece(piece);
-        assembly.is_complete().then(|| self.entries.remove(index).1.into_envelope())
+        assembly.is_complete().then(|| self.entries.remove(index).1.encode_envelope())
     }
 }
 
@@ -195,8 +194,7 @@ impl<Key: PartialEq> PayloadAssemblies<Key> {
 mod tests {
     use cassowary_types::constants::MAX_PAYLOAD_BYTES;
     use cassowary_types::{
-        ExecutionPayload, ExecutionPayloadEnvelope, Root, SignedExecutionPayloadEnvelope,
-        VariableList,
+        ExecutionPayload, ExecutionPayloadEnvelope, SignedExecutionPayloadEnvelope, VariableList,
     };
 
     use super::*;
@@ -232,7 +230,7 @@ mod tests {
                 assembly.add_piece(verify_payload_piece(&header, index, piece).unwrap());
             }
             assert!(assembly.is_complete());
-            assert!(assembly.into_envelope() == envelope, "{length}");
+            assert!(assembly.encode_envelope() == envelope, "{length}");
         }
     }
 

@@ -46,6 +46,11 @@ impl Peer {
         self.response_time * SPEEDUP_FACTOR <= min_delay || self.rate >= MIN_MEASURED_BYTES as f64
     }
 
+    pub fn is_clearly_faster(&self, rate: f64) -> bool {
+        self.is_proven()
+            && self.rate >= (rate * CLEAR_SPEEDUP_FACTOR as f64).max(MIN_TRIAL_BYTES as f64)
+    }
+
     pub fn has_failed(&self) -> bool {
         self.failure_backoff.get_failure_count() > 0
     }

@@ -111,8 +111,22 @@ pub(super) struct Request<S> {
     pub is_probe: bool,
     /// Whether it is a probe that repeats another request, or the peer's last request has failed.
     pub is_suspect: bool,
-    /// Set during a *trial*: the request repeats, or would displace, one that arrives at this rate.
-    pub rival_rate: Option<f64>,
+    /// Whether it repeats requests that were silent at `send_time`.
+    pub is_early_copy: bool,
+    pub trial: Option<Trial>,
+}
+
+/// The test of a request that repeats, or would displace, one that is receiving. Rates are those at its start.
+#[derive(Clone, Copy)]
+pub(super) struct Trial {
+    pub rival_rate: f64,
+    pub rival_bytes: usize,
+    pub is_clearly_faster: bool,
+    /// The rival that it replaces if it wins, since it exceeds the limits.
+    pub displaced_id: Option<RequestId>,
+    /// Of all responses together.
+    pub total_rate: f64,
+    pub total_bytes: usize,
 }
 
 impl<S> Request<S> {

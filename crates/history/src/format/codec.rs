@@ -8,7 +8,7 @@ use super::{VerifyError, require};
 pub(super) const TRUNCATED: VerifyError = VerifyError::Invalid("the response is truncated");
 
 /// The unread part of a response.
-pub(super) struct Input<'a>(pub &'a [u8]);
+pub(crate) struct Input<'a>(pub &'a [u8]);
 
 impl<'a> Input<'a> {
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], VerifyError> {
@@ -59,7 +59,7 @@ impl<'a> Input<'a> {
     }
 }
 
-pub(super) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;

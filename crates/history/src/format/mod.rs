@@ -10,7 +10,7 @@ mod block_piece;
 mod chunk;
 mod chunk_index;
 mod chunk_verifier;
-mod codec;
+pub(crate) mod codec;
 mod contents;
 mod limits;
 mod payload;

@@ -3,10 +3,13 @@
 
 use bytes::Bytes;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::{Encode, ExecutionPayloadBid, Root, SignedExecutionPayloadEnvelope, Slot};
+use cassowary_types::{
+    Encode, ExecutionPayloadBid, PayloadHeader, Root, SignedExecutionPayloadEnvelope, Slot,
+};
 use ssz::BYTES_PER_LENGTH_OFFSET;
 
 use super::{BlockOutline, HistoryAnchor, MAX_PAYLOAD_RESPONSE_BYTES, VerifyError, require};
+use crate::download::{PayloadAssembly, VerifiedPayloadPiece};
 
 /// Asks for the included payloads of at most 256 increasing `slots` of one chunk. The response has
 /// those of a non-empty prefix.
@@ -67,7 +70,7 @@ impl PayloadCommitments {
     }
 }
 
-/// Payloads that passed every check. Only `HistoryAnchor::verify_payloads` constructs them.
+/// Payloads that passed every check. Only this module constructs them.
 #[derive(Clone, Debug)]
 pub struct VerifiedPayloads(Vec<(Slot, Root, Bytes)>);
 
@@ -78,7 +81,66 @@ impl VerifiedPayloads {
     }
 }
 
+/// A payload whose header passed every check, and whose pieces are arriving.
+#[derive(Debug)]
+pub struct PartialPayload(PayloadAssembly);
+
+impl PartialPayload {
+    pub fn get_assembly(&self) -> &PayloadAssembly {
+        &self.0
+    }
+
+    pub fn get_slot(&self) -> Slot {
+        self.0.get_header().envelope.message.payload.slot
+    }
+
+    /// Returns the payload if `piece` completes it.
+    pub fn add_piece(&mut self, piece: VerifiedPayloadPiece) -> Option<VerifiedPayloads> {
+        self.0.add_piece(piece);
+        let root = self.0.get_header().envelope.message.beacon_block_root;
+        let build_payloads =
+            || VerifiedPayloads(vec![(self.get_slot(), root, self.0.encode_envelope())]);
+        self.0.is_complete().then(build_payloads)
+    }
+}
+
+#[derive(Debug)]
+pub enum PayloadListContents {
+    Payloads(VerifiedPayloads),
+    /// The first payload exceeds the response.
+    Header(Box<PartialPayload>),
+}
+
 impl HistoryAnchor {
+    fn verify_envelope(
+        &self,
+        envelope: &SignedExecutionPayloadEnvelope,
+        payload_hash: Option<Root>,
+        Commitment { block_root, proposer_index, bid }: &Commitment,
+    ) -> Result<(), VerifyError> {
+        let signer = self.get_registry().get_bid_signer(bid.builder_index, *proposer_index);
+        let is_valid = payload_hash.zip(signer).is_some_and(|(hash, signer)| {
+            envelope.verify_with_hash(hash, *block_root, bid, signer, self.get_config()).is_ok()
+        });
+        require(is_valid, "an envelope does not match its block's bid and builder")
+    }
+
+    /// Is `verify_payloads` for a response that may instead have the header of the first payload.
+    pub fn verify_payload_list(
+        &self,
+        commitments: &PayloadCommitments,
+        response: Bytes,
+    ) -> Result<PayloadListContents, VerifyError> {
+        let entries =
+            ssz::decode_list_of_variable_length_items::<PayloadHeader, Vec<_>>(&response, Some(1));
+        let (Ok([header]), Some(commitment)) = (entries.as_deref(), commitments.0.first()) else {
+            return self.verify_payloads(commitments, response).map(PayloadListContents::Payloads);
+        };
+        require(header.transaction_bytes > 0, "the header is of a payload without pieces")?;
+        self.verify_envelope(&header.envelope, header.compute_payload_hash(), commitment)?;
+        Ok(PayloadListContents::Header(PartialPayload(PayloadAssembly::new(header.clone())).into()))
+    }
+
     pub fn verify_payloads(
         &self,
         commitments: &PayloadCommitments,
@@ -95,14 +157,9 @@ impl HistoryAnchor {
         let mut remaining_bytes = response.slice(offset_bytes..);
         let verify_envelope =
             |(envelope, commitment): (&SignedExecutionPayloadEnvelope, &Commitment)| {
-                let Commitment { block_root, proposer_index, bid } = commitment;
-                let signer = self.get_registry().get_bid_signer(bid.builder_index, *proposer_index);
-                require(
-                    signer.is_some_and(|signer| {
-                        envelope.verify(*block_root, bid, signer, self.get_config()).is_ok()
-                    }),
-                    "an envelope does not match its block's bid and builder",
-                )?;
+                let Commitment { block_root, bid, .. } = commitment;
+                let payload_hash = envelope.message.payload.compute_hash();
+                self.verify_envelope(envelope, Some(payload_hash), commitment)?;
                 Ok((bid.slot, *block_root, remaining_bytes.split_to(envelope.ssz_bytes_len())))
             };
         envelopes

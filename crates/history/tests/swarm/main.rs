@@ -6,8 +6,11 @@ mod model;
 
 use std::time::Duration;
 
-use cassowary_history::backfill::{Action, Claims, DownloadOrder, Inventory, ItemKind, Scheduler};
-use cassowary_types::p2p::PeerId;
+use cassowary_history::backfill::{
+    Action, Claims, DownloadOrder, Inventory, ItemDownload, ItemKind,
+};
+use cassowary_history::download::Urgency;
+use cassowary_types::p2p::{PeerId, RequestId};
 use cassowary_types::{Root, Timestamp};
 use model::{REFERENCE, Scenario, get_p99_ratio, run_swarm};
 
@@ -57,13 +60,14 @@ fn newest_first_completes_and_costs_the_holders_more() {
 
 #[test]
 fn downloading_peers_that_announce_nothing_do_not_end_the_search() {
-    let (mut scheduler, now) = (Scheduler::new(Default::default()), Timestamp::ZERO);
+    let (mut download, now) =
+        (ItemDownload::new(Default::default(), Urgency::Bulk, RequestId(0)), Timestamp::ZERO);
     let mut missing = Inventory::default();
     missing[ItemKind::Records] = (0..100).collect();
-    scheduler.set_missing(missing);
+    download.set_missing(missing, &Inventory::default(), now);
     for peer in (0..40).map(|byte| PeerId(Root::repeat_byte(byte))) {
-        scheduler.add_peer(peer, now);
-        scheduler.set_claims(peer, Claims { is_downloading: true, ..Claims::default() });
+        download.add_peer(peer, now);
+        download.set_claims(peer, Claims { is_downloading: true, ..Claims::default() }, now);
     }
-    assert!(scheduler.poll_actions(now).contains(&Action::FindPeers));
+    assert!(download.poll_actions(now).contains(&Action::FindPeers));
 }

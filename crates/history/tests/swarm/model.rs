@@ -1,4 +1,4 @@
-//! Schedulers and upload queues on a network with bandwidth limits. Items have a size and no bytes.
+//! Downloads and upload queues on a network with bandwidth limits. Items have a size and no bytes.
 //!
 //! Time advances in ticks. In each, a transfer gets an equal share of its sender's upload or of its
 //! receiver's download, whichever is less, and one more pass hands out what that leaves unused.
@@ -6,12 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_history::backfill::limits::{MAX_REQUESTS, MAX_RESERVED_BYTES, MAX_UPLOAD_BYTES};
-use cassowary_history::backfill::{
-    Action, Announcer, Claims, DownloadOrder, Failure, Inventory, Item, ItemKind, Scheduler,
-    SchedulerOptions, Ticket, UploadClass, UploadQueue, UploadRequest,
+use cassowary_history::backfill::limits::{
+    MAX_REQUESTS, MAX_UPLOAD_BYTES, REQUEST_TIMEOUT, RESERVED_POOL,
 };
-use cassowary_types::p2p::{InboundId, LinkLoad, PeerId};
+use cassowary_history::backfill::{
+    Action, Announcer, Claims, DownloadOptions, DownloadOrder, Inventory, Item, ItemDownload,
+    ItemKind, UploadClass, UploadQueue, UploadRequest,
+};
+use cassowary_history::download::{Failure, Urgency};
+use cassowary_types::p2p::{InboundId, LinkLoad, PeerId, RequestId};
 use cassowary_types::{Root, Timestamp};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -68,7 +71,7 @@ struct Request {
     id: InboundId,
     client: usize,
     server: PeerId,
-    ticket: Ticket,
+    request_id: RequestId,
     item: Item,
 }
 
@@ -81,6 +84,7 @@ enum Event {
     Checked(Request),
     Failure(Request, Failure),
     Finished(Request),
+    Cancel(usize, RequestId),
 }
 
 struct Node {
@@ -89,7 +93,7 @@ struct Node {
     arrival_time: Timestamp,
     completion_time: Option<Timestamp>,
     held: Inventory,
-    scheduler: Scheduler,
+    download: ItemDownload,
     uploads: UploadQueue<Request>,
     announcer: Announcer,
     peers: Vec<usize>,
@@ -160,7 +164,7 @@ impl Swarm {
             .chain(std::iter::repeat_n(Role::Joiner, scenario.joiner_count))
             .chain(hostile_roles.take(scenario.hostile_count));
         let create_node = |role| {
-            let options = SchedulerOptions {
+            let options = DownloadOptions {
                 order: scenario.order,
                 seed: random.random(),
                 download_mbit_s: None,
@@ -175,7 +179,7 @@ impl Swarm {
                 arrival_time: Timestamp::ZERO,
                 completion_time: None,
                 held: everything.clone(),
-                scheduler: Scheduler::new(options),
+                download: ItemDownload::new(options, Urgency::Bulk, RequestId(0)),
                 uploads: UploadQueue::default(),
                 announcer: Announcer::default(),
                 peers: Vec::new(),
@@ -184,7 +188,11 @@ impl Swarm {
             };
             if role == Role::Joiner {
                 node.arrival_time = scenario.arrival_window.mul_f64(random.random());
-                node.scheduler.set_missing(std::mem::take(&mut node.held));
+                node.download.set_missing(
+                    std::mem::take(&mut node.held),
+                    &Inventory::default(),
+                    Timestamp::ZERO,
+                );
             }
             node
         };
@@ -223,7 +231,7 @@ impl Swarm {
         for index in 0..self.nodes.len() {
             let node = &mut self.nodes[index];
             let deadlines = [
-                node.scheduler.get_deadline(),
+                node.download.get_deadline(),
                 node.uploads.get_deadline(),
                 node.announcer.get_deadline(),
             ];
@@ -243,6 +251,8 @@ impl Swarm {
         let (mut queued_bytes, now) = (vec![0; self.nodes.len()], self.now);
         for (request, remaining) in &self.transfers {
             queued_bytes[get_index(request.server)] += *remaining as usize;
+            let tracker = &mut self.nodes[request.client].download.tracker;
+            tracker.handle_progress(request.request_id, CHUNK_BYTES - *remaining as usize, now);
         }
         for (index, queued_upload_bytes) in queued_bytes.into_iter().enumerate() {
             let node = self.get_node_for_input(index);
@@ -254,7 +264,7 @@ impl Swarm {
                 queueing_delay,
             };
             node.uploads.handle_link_load(load);
-            node.scheduler.handle_link_load(load, now);
+            node.download.tracker.handle_link_load(load, now);
         }
     }
 
@@ -282,27 +292,29 @@ impl Swarm {
 
     fn poll_node(&mut self, index: usize) {
         let now = self.now;
-        for action in self.nodes[index].scheduler.poll_actions(now) {
+        for action in self.nodes[index].download.poll_actions(now) {
             match action {
                 Action::Poll { peer } => {
                     self.schedule(get_delay(index, get_index(peer)), Event::Poll(index, peer));
                 }
-                Action::Request { ticket, peer: server, item, timeout, .. } => {
+                Action::Request { id: request_id, peer: server, piece, .. } => {
                     let request = Request {
                         id: InboundId(self.next_id),
                         client: index,
                         server,
-                        ticket,
-                        item,
+                        request_id,
+                        item: piece.item,
                     };
                     match self.nodes[get_index(server)].role {
-                        Role::Silent => {
-                            self.schedule(timeout, Event::Failure(request, Failure::NoResponse))
-                        }
+                        Role::Silent => self.schedule(
+                            REQUEST_TIMEOUT,
+                            Event::Failure(request, Failure::NoResponse),
+                        ),
                         _ => self
                             .schedule(get_delay(index, get_index(server)), Event::Request(request)),
                     }
                 }
+                Action::Cancel(id) => self.schedule(Duration::ZERO, Event::Cancel(index, id)),
                 Action::FindPeers if self.nodes[index].arrival_time + TICK > now => {
                     self.find_peers(index, INITIAL_PEER_COUNT);
                     for hostile in self.nodes.len() - self.scenario.hostile_count..self.nodes.len()
@@ -319,13 +331,16 @@ impl Swarm {
         let node = &mut self.nodes[index];
         while let Some((id, request)) = node.uploads.pop(now) {
             node.uploads.start_sending(id, CHUNK_BYTES);
-            if node.scheduler.get_missing().is_empty() {
+            if node.download.get_missing().is_empty() {
                 node.announcer.record_upload(request.item, now);
             }
             self.transfers.push((request, CHUNK_BYTES as f64));
         }
-        let (request_count, reserved_bytes) = node.scheduler.get_load();
-        assert!(request_count <= MAX_REQUESTS && reserved_bytes <= MAX_RESERVED_BYTES);
+        let (request_count, reserved_bytes) = node.download.tracker.get_load();
+        assert!(
+            request_count <= MAX_REQUESTS + MAX_REQUESTS / 4
+                && reserved_bytes <= RESERVED_POOL.max_bytes
+        );
         assert!(node.uploads.get_load().1 <= MAX_UPLOAD_BYTES);
         for (_, request) in node.uploads.take_refused(now) {
             self.schedule(get_delay(index, request.client), Event::Failure(request, Failure::Busy));
@@ -336,6 +351,7 @@ impl Swarm {
             items: node.held.clone(),
             recent_uploads: recent_uploads.clone(),
             is_downloading: node.role != Role::Holder && node.completion_time.is_none(),
+            is_legacy: false,
         };
         for (client, id) in requests {
             let (client, server) = (get_index(client), self.polled_peers.remove(&id).unwrap());
@@ -355,7 +371,7 @@ impl Swarm {
         let now = self.now;
         match event {
             Event::Connect(index, peer) => {
-                self.get_node_for_input(index).scheduler.add_peer(peer, now)
+                self.get_node_for_input(index).download.add_peer(peer, now)
             }
             Event::Poll(index, peer) => {
                 self.next_id += 1;
@@ -366,8 +382,8 @@ impl Swarm {
                 server.announcer.push(id, create_peer_id(index, 0), is_honest, now);
             }
             Event::Availability(index, peer, claims) => {
-                let scheduler = &mut self.get_node_for_input(index).scheduler;
-                scheduler.handle_announcement(peer, claims, now);
+                let download = &mut self.get_node_for_input(index).download;
+                download.handle_announcement(peer, claims, now);
             }
             Event::Request(request) => {
                 let (server, client) =
@@ -380,16 +396,28 @@ impl Swarm {
             Event::Response(request) => {
                 let client = self.get_node_for_input(request.client);
                 client.received_bytes += CHUNK_BYTES;
-                client.scheduler.handle_response(request.ticket, CHUNK_BYTES, now);
+                client.download.tracker.handle_response(request.request_id, [CHUNK_BYTES; 2], now);
                 self.schedule(STORE_TIME, Event::Checked(request));
             }
             Event::Checked(request) => self.check_response(request),
             Event::Failure(request, failure) => {
-                self.get_node_for_input(request.client).scheduler.handle_failure(
-                    request.ticket,
+                self.get_node_for_input(request.client).download.handle_failure(
+                    request.request_id,
                     failure,
                     now,
                 );
+            }
+            Event::Cancel(client, id) => {
+                let is_cancelled =
+                    |(it, _): &mut (Request, f64)| (it.client, it.request_id) == (client, id);
+                if let Some((request, remaining)) =
+                    Vec::from_iter(self.transfers.extract_if(.., is_cancelled)).pop()
+                {
+                    self.nodes[client].received_bytes += CHUNK_BYTES - remaining as usize;
+                    self.get_node_for_input(get_index(request.server))
+                        .uploads
+                        .finish(request.id, false, now);
+                }
             }
             Event::Finished(request) => {
                 self.get_node_for_input(get_index(request.server))
@@ -404,13 +432,13 @@ impl Swarm {
         let role = self.nodes[server].role;
         let client = self.get_node_for_input(request.client);
         if role == Role::Forging {
-            client.scheduler.handle_invalid(request.ticket);
+            client.download.handle_failure(request.request_id, Failure::Invalid, now);
             let event = Event::Connect(request.client, create_peer_id(server, self.next_id));
             return self.schedule(HOSTILE_RECONNECT_TIME, event);
         }
-        client.scheduler.handle_stored(request.ticket, now);
+        client.download.handle_verified(request.request_id, true, now);
         client.held.insert(request.item);
-        if client.scheduler.get_missing().is_empty() {
+        if client.download.get_missing().is_empty() {
             client.completion_time.get_or_insert(now);
         }
         if role == Role::Holder && self.spread.count_items() < self.scenario.chunk_count {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use cassowary_network::Channel;
 use cassowary_protocol::history::{
-    HistoryProgress, HistoryService, JobContext, LocalStake, Output, RootRequest, SchedulerOptions,
+    DownloadOptions, HistoryProgress, HistoryService, JobContext, LocalStake, Output, RootRequest,
 };
 use cassowary_state::Anchor;
 use cassowary_storage::StorageError;
@@ -43,7 +43,7 @@ pub(super) fn spawn_service(
         .thread_name("history-worker")
         .on_thread_start(create_priority_hook(BACKGROUND_NICENESS))
         .build()?;
-    let scheduler_options = SchedulerOptions {
+    let scheduler_options = DownloadOptions {
         order: options.order,
         seed: rand::random(),
         download_mbit_s: options.download_mbit_s,

@@ -2,30 +2,34 @@
 //!
 //! One write job runs at a time. What is verified meanwhile shares the next one's fsync.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_history::announcement::Announcement;
 use cassowary_history::backfill::limits::{MAX_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
 use cassowary_history::backfill::{
-    Action, Failure, Item, ItemKind, Scheduler, SchedulerOptions, Ticket,
+    Action, Claims, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, Piece,
 };
-use cassowary_history::messages::{
-    Availability, HistoryQuery, MAX_AVAILABILITY_BYTES, RecordAvailability, decode_size_notice,
-};
-use cassowary_history::{HistoryAnchor, PayloadRequest};
+use cassowary_history::download::{Failure, Urgency};
+use cassowary_history::messages::{Availability, HistoryQuery, MAX_AVAILABILITY_BYTES};
+use cassowary_history::{BlocksRequest, HistoryAnchor, PayloadRequest, VerifyError};
 use cassowary_state::Anchor;
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId, Refusal, RequestError};
-use cassowary_types::{Decode, DecodeError, Slot, Timestamp};
+use cassowary_types::p2p::{
+    HistoryCoverage, NetworkCommand, PeerId, Refusal, RequestError, RequestId,
+};
+use cassowary_types::{Decode, Slot, Timestamp};
 
-use super::coverage::{MissingPayloads, build_availability, list_claims, list_missing};
-use super::jobs::{ItemRequest, Task, VerifiedItem, Written};
+use super::assemblies::{Assemblies, FetchTarget, VerifiedPiece};
+use super::coverage::{MissingItems, build_announcement, list_claims};
+use super::jobs::{Task, Written};
 use super::link::LinkDownload;
 use super::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 use super::progress::{DownloadMeter, HistoryProgress};
+use super::transfer::{PieceRequest, VerifiedItem, build_part_query};
 
 /// The coverage is read again at most this often, plus `REFRESH_TIME_PER_ITEM` for each missing
 /// item, which keeps that work a constant share of a download's time.
@@ -33,24 +37,23 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 const REFRESH_TIME_PER_ITEM: Duration = Duration::from_micros(10);
 
 pub(super) struct Backfill {
-    pub scheduler: Scheduler,
+    pub items: ItemDownload,
     reader: HistoryReader,
     /// The anchor of the store, from the first write job on.
     anchor: Option<Arc<HistoryAnchor>>,
     unarchived: Option<Anchor>,
     /// While it is set, `anchor` is that of its checkpoint, and its chunk is the only missing item.
     link: Option<LinkDownload>,
-    unwritten: Vec<(Ticket, VerifiedItem)>,
+    unwritten: Vec<(RequestId, VerifiedItem)>,
     is_writing: bool,
-    missing_payloads: MissingPayloads,
+    missing: MissingItems,
     /// The version of the coverage from which the missing items were listed.
     coverage_version: Option<u64>,
     next_refresh_time: Timestamp,
-    availability: RecordAvailability,
-    /// The last announcement of each connected peer.
-    peer_availabilities: BTreeMap<PeerId, RecordAvailability>,
-    /// The connected peers of release 0.5.3, which send records only with their blocks.
-    legacy_peers: BTreeSet<PeerId>,
+    announcement: Announcement,
+    /// The last announcement of each connected peer, and whether that runs release 0.5.3.
+    peer_announcements: BTreeMap<PeerId, (Announcement, bool)>,
+    assemblies: Assemblies,
     advertised: HistoryCoverage,
     progress: HistoryProgress,
     meter: DownloadMeter,
@@ -59,21 +62,25 @@ pub(super) struct Backfill {
 }
 
 impl Backfill {
-    pub fn new(reader: HistoryReader, options: SchedulerOptions) -> Self {
+    pub fn new(
+        reader: HistoryReader,
+        options: DownloadOptions,
+        first_request_id: RequestId,
+    ) -> Self {
         Self {
-            scheduler: Scheduler::new(options),
+            items: ItemDownload::new(options, Urgency::Bulk, first_request_id),
             reader,
             anchor: None,
             unarchived: None,
             link: None,
             unwritten: Vec::new(),
             is_writing: false,
-            missing_payloads: MissingPayloads::new(),
+            missing: MissingItems::default(),
             coverage_version: None,
             next_refresh_time: Timestamp::ZERO,
-            availability: RecordAvailability::default(),
-            legacy_peers: BTreeSet::new(),
-            peer_availabilities: BTreeMap::new(),
+            announcement: Announcement::default(),
+            peer_announcements: BTreeMap::new(),
+            assemblies: Assemblies::default(),
             advertised: HistoryCoverage::default(),
             progress: HistoryProgress::default(),
             meter: DownloadMeter::default(),
@@ -81,12 +88,17 @@ impl Backfill {
         }
     }
 
-    pub fn get_availability(&self) -> &RecordAvailability {
-        &self.availability
+    pub fn get_announcement(&self) -> &Announcement {
+        &self.announcement
+    }
+
+    /// Returns the anchor of the store.
+    pub fn get_anchor(&self) -> Option<&Arc<HistoryAnchor>> {
+        self.anchor.as_ref().filter(|_| self.link.is_none())
     }
 
     pub fn get_progress(&self) -> HistoryProgress {
-        HistoryProgress { has_source: self.scheduler.has_source(), ..self.progress }
+        HistoryProgress { has_source: self.items.has_source(), ..self.progress }
     }
 
     pub fn set_finalized(&mut self, anchor: Anchor) {
@@ -101,122 +113,128 @@ impl Backfill {
 
     /// Returns the download of the link once it has succeeded or timed out.
     pub fn take_finished_link(&mut self, now: Timestamp) -> Option<LinkDownload> {
-        let has_source = self.scheduler.has_source();
+        let has_source = self.items.has_source();
         let link = self.link.take_if(|link| link.poll_finished(has_source, now))?;
-        self.scheduler.set_missing(Default::default());
+        self.items.set_missing(Inventory::default(), &Inventory::default(), now);
         (self.anchor, self.coverage_version) = (None, None);
         Some(link)
     }
 
     pub fn prioritize_slot(&mut self, slot: Slot) {
         // A slot is verified once its child is, which can lie in the next chunk.
-        self.scheduler
-            .prioritize(ItemKind::Records.get_item_at(slot.saturating_add(SLOTS_PER_EPOCH)));
-        for kind in [ItemKind::Period, ItemKind::Records, ItemKind::Payloads, ItemKind::Chunk] {
-            self.scheduler.prioritize(kind.get_item_at(slot));
+        self.items.prioritize(ItemKind::Records.get_item_at(slot.saturating_add(SLOTS_PER_EPOCH)));
+        for kind in ItemKind::HISTORY {
+            self.items.prioritize(kind.get_item_at(slot));
         }
     }
 
-    pub fn handle_availability(
+    pub fn handle_announcement(
         &mut self,
-        peer: PeerId,
-        is_legacy: bool,
+        (peer, is_legacy): (PeerId, bool),
         response: Result<Bytes, RequestError>,
+        outbox: &mut Outbox,
         now: Timestamp,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<(), VerifyError> {
         // After a lost announcement, the next request must not wait for a further change.
-        self.peer_availabilities.remove(&peer);
-        let is_invalid = response == Err(RequestError::Refused(Refusal::InvalidRequest));
-        let is_retried = is_invalid && self.legacy_peers.insert(peer);
-        self.scheduler.finish_poll(peer, if is_retried { now } else { now + POLL_RETRY_INTERVAL });
+        let base = self.peer_announcements.remove(&peer).map(|(announcement, _)| announcement);
+        let is_retried = !is_legacy && response == Err(Refusal::InvalidRequest.into());
+        outbox.legacy_peers.extend(is_retried.then_some(peer));
+        self.items.finish_poll(peer, if is_retried { now } else { now + POLL_RETRY_INTERVAL });
         let Ok(bytes) = response else { return Ok(()) };
-        let availability = match is_legacy {
-            true => Availability::from_ssz_bytes(&bytes)?.into(),
-            false => RecordAvailability::from_ssz_bytes(&bytes)?,
+        let announcement = match (is_legacy, &self.anchor) {
+            (false, _) => Announcement::decode_changes(&bytes, base)?,
+            (true, None) => return Ok(()),
+            (true, Some(anchor)) => Announcement::from_availability(
+                Availability::from_ssz_bytes(&bytes)?,
+                anchor.get_slot(),
+            ),
         };
         if let Some(anchor) = &self.anchor {
-            let claims = list_claims(&availability, anchor, &self.missing_payloads);
-            self.scheduler.handle_announcement(peer, claims, now);
+            let claims = list_claims(&announcement, anchor, &self.missing.payloads);
+            self.items.handle_announcement(peer, Claims { is_legacy, ..claims }, now);
         }
-        self.peer_availabilities.insert(peer, availability);
+        self.peer_announcements.insert(peer, (announcement, is_legacy));
         Ok(())
     }
 
     /// What an announcement offers depends on the anchor and on the missing payloads.
-    fn update_claims(&mut self) {
+    fn update_claims(&mut self, now: Timestamp) {
         let Some(anchor) = &self.anchor else { return };
-        for (peer, availability) in &self.peer_availabilities {
-            self.scheduler
-                .set_claims(*peer, list_claims(availability, anchor, &self.missing_payloads));
+        for (peer, &(ref announcement, is_legacy)) in &self.peer_announcements {
+            let claims = list_claims(announcement, anchor, &self.missing.payloads);
+            self.items.set_claims(*peer, Claims { is_legacy, ..claims }, now);
         }
     }
 
-    pub fn remove_peer(&mut self, peer: PeerId) {
-        self.scheduler.remove_peer(peer);
-        self.legacy_peers.remove(&peer);
-        self.peer_availabilities.remove(&peer);
+    pub fn remove_peer(&mut self, peer: PeerId, now: Timestamp) {
+        self.items.remove_peer(peer, now);
+        self.peer_announcements.remove(&peer);
     }
 
-    pub fn handle_item(
+    pub fn handle_response(
         &mut self,
-        request: ItemRequest,
+        request: PieceRequest,
         result: Result<Bytes, RequestError>,
         outbox: &mut Outbox,
         now: Timestamp,
     ) {
-        let failure = match result {
-            Err(error) => error.into(),
-            Ok(response) => match decode_size_notice(&response) {
-                Some(byte_count) => Failure::TooLarge { byte_count },
-                None => {
-                    let kind = request.query.get_item().unwrap_or(request.item).kind;
-                    self.meter.record_response(kind, response.len(), now);
-                    metrics::counter!("cassowary_history_downloaded_bytes_total")
-                        .increment(response.len() as u64);
-                    let item_bytes = request.query.get_item_length(&response, request.max_bytes);
-                    self.scheduler.handle_response(
-                        request.ticket,
-                        item_bytes.max(response.len()),
-                        now,
-                    );
-                    return outbox.start_job(Task::Verify { request, response });
-                }
-            },
-        };
-        metrics::counter!("cassowary_history_failed_requests_total").increment(1);
-        self.scheduler.handle_failure(request.ticket, failure, now);
+        let (id, item, byte_count) =
+            (request.id, request.query.get_item(), result.as_ref().map_or(0, Bytes::len));
+        match request.handle_response(
+            result,
+            (&mut self.items.tracker, &self.assemblies),
+            outbox,
+            now,
+        ) {
+            Ok(()) => {
+                item.inspect(|item| self.meter.record_response(item.kind, byte_count, now));
+                metrics::counter!("cassowary_history_downloaded_bytes_total")
+                    .increment(byte_count as u64);
+            }
+            Err(failure) => {
+                metrics::counter!("cassowary_history_failed_requests_total").increment(1);
+                self.items.handle_failure(id, failure, now);
+            }
+        }
     }
 
-    pub fn queue_write(&mut self, ticket: Ticket, item: VerifiedItem, now: Timestamp) {
+    pub fn handle_verified(
+        &mut self,
+        request: &PieceRequest,
+        piece: (VerifiedPiece, usize),
+        now: Timestamp,
+    ) {
+        let id = request.id;
+        let Some(item) = self.assemblies.add_piece(request.target, piece, now) else {
+            return self.items.handle_verified(id, false, now);
+        };
         let (kind, element_count) = item.count_elements();
         self.meter.record_elements(kind, element_count);
         match (&mut self.link, item) {
             (Some(link), VerifiedItem::Chunk(chunk)) => {
                 link.records = Some(chunk.get_records().clone().into());
-                self.scheduler.handle_stored(ticket, now);
+                self.items.handle_verified(id, true, now);
             }
             (Some(link), VerifiedItem::Records(records)) => {
                 link.records = Some(records);
-                self.scheduler.handle_stored(ticket, now);
+                self.items.handle_verified(id, true, now);
             }
             // The response to a link's request has arrived after its timeout.
-            _ if self.anchor.is_none() => {
-                self.scheduler.handle_failure(ticket, Failure::Obsolete, now)
-            }
-            (_, item) => self.unwritten.push((ticket, item)),
+            _ if self.anchor.is_none() => self.items.handle_failure(id, Failure::Obsolete, now),
+            (_, item) => self.unwritten.push((id, item)),
         }
     }
 
     pub fn handle_written(&mut self, written: Written, now: Timestamp) {
         self.is_writing = false;
         if let Some((_, stored_count)) = &mut self.download {
-            *stored_count = stored_count.saturating_add(written.tickets.len() as u32);
+            *stored_count = stored_count.saturating_add(written.request_ids.len() as u32);
         }
-        written.tickets.iter().for_each(|ticket| self.scheduler.handle_stored(*ticket, now));
-        let missing = self.scheduler.get_missing();
-        if written.tickets.is_empty()
+        written.request_ids.iter().for_each(|id| self.items.handle_verified(*id, true, now));
+        if written.request_ids.is_empty()
             || written.is_new_anchor
-            || missing.count_items() == missing[ItemKind::Chunk].count_items()
+            || self.items.get_missing().is_empty()
+            || (self.items.get_urgent().is_empty() && !self.missing.urgent.is_empty())
         {
             self.next_refresh_time = now;
         }
@@ -232,7 +250,7 @@ impl Backfill {
         let refresh_time = self.is_refresh_needed().then_some(self.next_refresh_time);
         refresh_time
             .into_iter()
-            .chain(self.scheduler.get_deadline())
+            .chain(self.items.get_deadline())
             .chain(self.meter.get_deadline())
             .chain(self.link.as_ref().map(LinkDownload::get_deadline))
             .min()
@@ -247,103 +265,123 @@ impl Backfill {
             let items = std::mem::take(&mut self.unwritten);
             outbox.start_job(Task::Write { items, finalized: self.unarchived.take() });
         }
-        for action in self.scheduler.poll_actions(now) {
+        self.update_next_pieces(now);
+        for action in self.items.poll_actions(now) {
             match action {
                 Action::Poll { peer } => {
-                    let is_legacy = self.legacy_peers.contains(&peer);
+                    let is_legacy = outbox.legacy_peers.contains(&peer);
                     let create_query = if is_legacy {
                         HistoryQuery::Availability
                     } else {
                         HistoryQuery::Inventory
                     };
-                    let query = create_query(self.peer_availabilities.contains_key(&peer));
+                    let query = create_query(self.peer_announcements.contains_key(&peer));
                     let (timeout, purpose) = (
                         MAX_ANNOUNCEMENT_INTERVAL + POLL_TIMEOUT,
                         Purpose::Availability { is_legacy },
                     );
                     outbox.send_query(peer, query, MAX_AVAILABILITY_BYTES, timeout, purpose);
                 }
-                Action::Request { ticket, peer, item, max_bytes, timeout } => {
-                    let Some(request) = self.build_request(ticket, peer, item, max_bytes) else {
-                        self.scheduler.handle_failure(ticket, Failure::Obsolete, now);
-                        continue;
-                    };
-                    let query = request.query.clone();
-                    outbox.send_query(peer, query, max_bytes, timeout, Purpose::Item(request));
+                Action::Request { id, peer, piece, target_bytes, max_bytes } => {
+                    match self.anchor.clone().zip(self.build_query(peer, piece)) {
+                        Some((anchor, (query, target))) => {
+                            PieceRequest {
+                                id,
+                                peer,
+                                is_read: false,
+                                target,
+                                query,
+                                anchor,
+                                max_bytes,
+                            }
+                            .send(target_bytes, outbox);
+                        }
+                        None => self.items.handle_failure(id, Failure::Obsolete, now),
+                    }
                 }
                 action => outbox.send_peer_action(action),
             }
         }
         self.meter.update_progress(&mut self.progress, now);
-        let (request_count, reserved_bytes) = self.scheduler.get_load();
+        let (request_count, reserved_bytes) = self.items.tracker.get_load();
         metrics::gauge!("cassowary_history_requests_in_flight").set(request_count as f64);
         metrics::gauge!("cassowary_history_request_window")
-            .set(self.scheduler.get_window_size() as f64);
+            .set(self.items.tracker.get_window_size() as f64);
         metrics::gauge!("cassowary_history_reserved_bytes").set(reserved_bytes as f64);
     }
 
-    fn build_request(
+    fn update_next_pieces(&mut self, now: Timestamp) {
+        let tracker = &self.items.tracker;
+        let has_request =
+            |target: FetchTarget| tracker.iter_subjects().any(|it| it.item == target.get_item());
+        let next_parts = self.assemblies.poll_next_parts(has_request, now);
+        let are_assemblies_full = next_parts.iter().any(|(_, parts)| parts.is_empty());
+        let pieces = next_parts.into_iter().flat_map(|(target, parts)| {
+            parts.into_iter().map(move |part| Piece { item: target.get_item(), part: Some(part) })
+        });
+        self.items.set_next_pieces(pieces.collect(), are_assemblies_full);
+    }
+
+    /// Returns the query for `piece`, and the assembly of its blocks.
+    fn build_query(
         &self,
-        ticket: Ticket,
         peer: PeerId,
-        item: Item,
-        max_bytes: usize,
-    ) -> Option<ItemRequest> {
-        let anchor = self.anchor.clone()?;
+        Piece { item, part }: Piece,
+    ) -> Option<(HistoryQuery, Option<FetchTarget>)> {
+        let anchor = self.anchor.as_ref()?;
         let query = match item.kind {
-            ItemKind::Records if !self.legacy_peers.contains(&peer) => {
-                HistoryQuery::Records(anchor.get_chunk_request(item.index)?)
-            }
-            ItemKind::Records | ItemKind::Chunk => {
-                HistoryQuery::Chunk(anchor.get_chunk_request(item.index)?)
-            }
+            ItemKind::Records => HistoryQuery::Records(anchor.get_chunk_request(item.index)?),
             ItemKind::Period => HistoryQuery::Period(anchor.get_period_request(item.index)?),
+            ItemKind::Blocks => {
+                let target = build_blocks_target(anchor, item)?;
+                return Some((build_part_query(target, part), Some(target)));
+            }
+            ItemKind::Payloads if part.is_some() => {
+                build_part_query(FetchTarget::Payload(item.get_slots().start), part)
+            }
             ItemKind::Payloads => {
-                let missing_slots = self.missing_payloads.get(&item.index)?;
+                let missing_slots = self.missing.payloads.get(&item.index)?;
                 // A response is a prefix, so a slot that the peer lacks would hide the later ones.
-                let ranges = self
-                    .peer_availabilities
-                    .get(&peer)
-                    .map_or(&[][..], |it| &it.availability.payload_ranges);
+                let stored =
+                    self.peer_announcements.get(&peer).and_then(|it| it.0.get_stored(item.kind));
                 let is_announced =
-                    |slot: &Slot| ranges.iter().any(|(first, last)| (first..=last).contains(&slot));
+                    |slot: &Slot| stored.is_some_and(|stored| stored.contains(*slot));
                 let slots = Vec::from_iter(missing_slots.iter().copied().filter(is_announced));
                 let slots = if slots.is_empty() { missing_slots.clone() } else { slots };
                 HistoryQuery::Payloads(PayloadRequest { slots })
             }
             ItemKind::StatePiece => return None,
         };
-        Some(ItemRequest { ticket, peer, item, query, max_bytes, anchor })
+        Some((query, None))
     }
 
     /// Lists the missing items again, which finds damaged data and the payloads of new chunks, and
     /// announces what has become durable.
     fn refresh(&mut self, outbox: &mut Outbox, now: Timestamp) {
         let coverage = self.reader.get_coverage();
-        let (missing, missing_payloads) = list_missing(&coverage);
-        let availability = build_availability(&coverage, &missing);
-        let missing_count = missing.count_items();
-        let unverified_count = missing_count - missing[ItemKind::Chunk].count_items();
+        let missing = MissingItems::new(&coverage);
+        let unverified_count = missing.urgent.count_items();
+        let missing_count = unverified_count + missing.deferred.count_items();
         self.coverage_version = Some(coverage.get_version());
         self.next_refresh_time =
             now + MIN_REFRESH_INTERVAL + REFRESH_TIME_PER_ITEM.mul_f64(missing_count as f64);
-        self.availability = availability.clone();
+        self.announcement = build_announcement(&coverage, &missing.urgent);
+        self.announcement.is_downloading |= missing_count > 0;
 
-        let advertised =
-            if !missing[ItemKind::Records].is_empty() || !missing[ItemKind::Chunk].is_empty() {
-                HistoryCoverage::Partial
-            } else if coverage.has_all_chunks() {
-                HistoryCoverage::Complete
-            } else {
-                HistoryCoverage::Recent
-            };
+        let advertised = if !missing.urgent[ItemKind::Records].is_empty() {
+            HistoryCoverage::Partial
+        } else if coverage.has_all_chunks() {
+            HistoryCoverage::Complete
+        } else {
+            HistoryCoverage::Recent
+        };
         if std::mem::replace(&mut self.advertised, advertised) != advertised {
             outbox.send_command(NetworkCommand::AdvertiseHistory(advertised));
         }
 
         // Stored history is served at once, but verifying more needs the first `set_finalized`.
         let anchor_slot = self.anchor.as_ref().map(|anchor| anchor.get_slot());
-        let is_anchor_current = anchor_slot == Some(availability.availability.anchor_slot);
+        let is_anchor_current = anchor_slot == Some(self.announcement.anchor_slot);
         if let Some((start_time, item_count)) = self.download.take_if(|_| unverified_count == 0) {
             let elapsed_s = now.saturating_sub(start_time).as_secs_f32();
             tracing::info!(item_count, elapsed_s, "history is verified");
@@ -355,25 +393,40 @@ impl Backfill {
             are_blocks_complete: is_anchor_current
                 && coverage.are_blocks_complete()
                 && self.unarchived.is_none(),
-            missing_chunk_count: missing[ItemKind::Records].count_items(),
-            missing_block_chunk_count: missing[ItemKind::Chunk].count_items(),
-            missing_period_count: missing[ItemKind::Period].count_items(),
-            missing_payload_count: missing_payloads.values().map(Vec::len).sum::<usize>() as u64,
+            missing_chunk_count: missing.urgent[ItemKind::Records].count_items(),
+            missing_block_chunk_count: missing.deferred[ItemKind::Blocks].count_items(),
+            missing_period_count: missing.urgent[ItemKind::Period].count_items(),
+            missing_payload_count: missing.urgent_payload_count,
             ..self.progress
         };
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
-        self.missing_payloads = missing_payloads;
-        self.scheduler.set_missing(match &self.link {
-            Some(link) => link.list_missing(),
-            None if is_anchor_current => missing,
+        let (urgent, deferred) = match &self.link {
+            Some(link) => (link.list_missing(), Inventory::default()),
+            None if is_anchor_current => (missing.urgent.clone(), missing.deferred.clone()),
             None => Default::default(),
+        };
+        self.assemblies.retain(|target| match target {
+            FetchTarget::Payload(slot) => missing.has_payload(slot),
+            FetchTarget::Blocks(_) => {
+                let item = target.get_item();
+                deferred.contains(item)
+                    && self.anchor.as_ref().and_then(|it| build_blocks_target(it, item))
+                        == Some(target)
+            }
         });
+        self.items.set_missing(urgent, &deferred, now);
+        self.missing = missing;
         self.meter.unverified_payload_slot_count = coverage.count_unverified_payload_slots();
-        if let Some(&index) = self.missing_payloads.keys().next_back()
+        if let Some(index) = self.missing.urgent[ItemKind::Payloads].get_end().checked_sub(1)
             && self.meter.needs_payload_samples()
         {
-            self.scheduler.prioritize(Item { kind: ItemKind::Payloads, index });
+            self.items.prioritize(Item { kind: ItemKind::Payloads, index });
         }
-        self.update_claims();
+        self.update_claims(now);
     }
+}
+
+fn build_blocks_target(anchor: &HistoryAnchor, item: Item) -> Option<FetchTarget> {
+    let slot_count = anchor.get_chunk_request(item.index)?.slot_count;
+    Some(FetchTarget::Blocks(BlocksRequest { start_slot: item.get_slots().start, slot_count }))
 }

@@ -3,27 +3,26 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cassowary_history::backfill::{Item, ItemKind, Ticket};
 use cassowary_history::checkpoint::encode_checkpoint_piece;
-use cassowary_history::messages::HistoryQuery;
-use cassowary_history::{
-    HistoryAnchor, VerifiedChunk, VerifiedPayloads, VerifiedPeriod, VerifiedRecords, VerifyError,
-};
+use cassowary_history::messages::{HistoryQuery, RESPONSE_OVERHEAD_BYTES};
+use cassowary_history::{HistoryAnchor, VerifiedRecords, VerifyError};
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryReader, HistoryStore, SnapshotStore, StorageError,
 };
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::p2p::{InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, PeerId, Refusal};
+use cassowary_types::p2p::{InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, Refusal, RequestId};
 use cassowary_types::{
     Checkpoint, Encode, Epoch, NetworkConfig, Root, SignedBeaconBlock, Slot, get_start_slot,
 };
 use parking_lot::Mutex;
 
+use super::assemblies::VerifiedPiece;
 use super::older_states::MissingSnapshot;
 use super::replay::{ReplayBase, ReplayResult};
 use super::scrubber::SCRUB_STEP_BYTES;
 use super::shares::{ShareOutcome, ShareTask};
+use super::transfer::{PieceRequest, PieceResponse, VerifiedItem};
 
 pub struct HistoryStores {
     pub history: HistoryStore,
@@ -47,35 +46,6 @@ pub struct JobContext {
 pub struct Job(pub(super) Box<Task>);
 pub struct JobResult(pub(super) Outcome);
 
-/// A request for an item, with the anchor for which it was made.
-pub(super) struct ItemRequest {
-    pub ticket: Ticket,
-    pub peer: PeerId,
-    pub item: Item,
-    pub query: HistoryQuery,
-    pub max_bytes: usize,
-    pub anchor: Arc<HistoryAnchor>,
-}
-
-pub(super) enum VerifiedItem {
-    Records(Box<VerifiedRecords>),
-    Chunk(Box<VerifiedChunk>),
-    Period(VerifiedPeriod),
-    Payloads(VerifiedPayloads),
-}
-
-impl VerifiedItem {
-    /// Returns the kind, and the number of chunks, period records or single payloads.
-    pub fn count_elements(&self) -> (ItemKind, usize) {
-        match self {
-            Self::Records(_) => (ItemKind::Records, 1),
-            Self::Chunk(_) => (ItemKind::Chunk, 1),
-            Self::Period(_) => (ItemKind::Period, 1),
-            Self::Payloads(payloads) => (ItemKind::Payloads, payloads.get_envelopes().len()),
-        }
-    }
-}
-
 pub(super) enum Read {
     Item { query: HistoryQuery, max_bytes: usize },
     CheckpointPiece { anchor: Anchor, index: u32 },
@@ -84,8 +54,8 @@ pub(super) enum Read {
 }
 
 pub(super) enum Task {
-    Verify { request: ItemRequest, response: Bytes },
-    Write { items: Vec<(Ticket, VerifiedItem)>, finalized: Option<Anchor> },
+    Verify(PieceResponse),
+    Write { items: Vec<(RequestId, VerifiedItem)>, finalized: Option<Anchor> },
     Read { id: InboundId, read: Read },
     Replay { checkpoint: Checkpoint, base: ReplayBase },
     WriteSnapshot { checkpoint: Checkpoint, base: ReplayBase },
@@ -96,24 +66,17 @@ pub(super) enum Task {
 }
 
 pub(super) struct Written {
-    pub tickets: Vec<Ticket>,
+    pub request_ids: Vec<RequestId>,
     pub anchor: Option<Arc<HistoryAnchor>>,
     pub is_new_anchor: bool,
 }
 
 pub(super) enum Outcome {
+    /// `VerifyError::StaleRequest` is no fault of the sender.
     Verified {
-        ticket: Ticket,
-        item: VerifiedItem,
-    },
-    Forged {
-        ticket: Ticket,
-        peer: PeerId,
-        reason: String,
-    },
-    /// The response can no longer be checked, through no fault of its sender.
-    Obsolete {
-        ticket: Ticket,
+        request: PieceRequest,
+        byte_count: usize,
+        result: Result<VerifiedPiece, VerifyError>,
     },
     Written(Result<Written, StorageError>),
     Read {
@@ -135,7 +98,11 @@ pub(super) enum Outcome {
 impl Job {
     pub fn run(self, context: &JobContext) -> JobResult {
         JobResult(match *self.0 {
-            Task::Verify { request, response } => context.verify(request, response),
+            Task::Verify(response) => Outcome::Verified {
+                result: response.verify(&context.reader),
+                byte_count: response.bytes.len(),
+                request: response.request,
+            },
             Task::Write { items, finalized } => Outcome::Written(context.write(items, finalized)),
             Task::Read { id, read } => Outcome::Read { id, result: context.read(read) },
             Task::Replay { checkpoint, base } => {
@@ -210,56 +177,30 @@ impl JobContext {
         store.commit()
     }
 
-    fn verify(&self, request: ItemRequest, response: Bytes) -> Outcome {
-        let ItemRequest { ticket, peer, item, query, max_bytes, anchor } = request;
-        let describe_forgery = |error: &dyn std::fmt::Display| {
-            let reason = format!("{:?} at slot {}: {error}", item.kind, item.get_slots().start);
-            Outcome::Forged { ticket, peer, reason }
-        };
-        let response = match query.decode_response(response, max_bytes) {
-            Ok(response) => response,
-            Err(error) => return describe_forgery(&error),
-        };
-        let result = match query {
-            HistoryQuery::Records(request) => {
-                anchor.verify_records(request, response).map(Box::new).map(VerifiedItem::Records)
-            }
-            HistoryQuery::Chunk(request) => {
-                anchor.verify_chunk(request, response).map(Box::new).map(VerifiedItem::Chunk)
-            }
-            HistoryQuery::Period(request) => {
-                anchor.verify_period(request, response).map(VerifiedItem::Period)
-            }
-            HistoryQuery::Payloads(request) => (self.reader.get_payload_commitments(&request))
-                .map_err(|_| VerifyError::StaleRequest)
-                .and_then(|commitments| anchor.verify_payloads(&commitments, response))
-                .map(VerifiedItem::Payloads),
-            _ => Err(VerifyError::StaleRequest),
-        };
-        match result {
-            Ok(item) => Outcome::Verified { ticket, item },
-            Err(VerifyError::StaleRequest) => Outcome::Obsolete { ticket },
-            Err(error) => describe_forgery(&error),
-        }
-    }
-
     fn write(
         &self,
-        items: Vec<(Ticket, VerifiedItem)>,
+        items: Vec<(RequestId, VerifiedItem)>,
         finalized: Option<Anchor>,
     ) -> Result<Written, StorageError> {
         let mut store = self.store.lock();
-        let mut tickets = Vec::with_capacity(items.len());
-        for (ticket, item) in items {
+        let mut request_ids = Vec::with_capacity(items.len());
+        for (id, item) in items {
             match &item {
                 VerifiedItem::Records(records) => store.put_records(records)?,
                 VerifiedItem::Chunk(chunk) => store.put_chunk(chunk)?,
+                // The records can have grown since the request, which is then repeated.
+                VerifiedItem::Blocks(commitments, pieces) => {
+                    commitments
+                        .assemble_chunk(pieces)
+                        .map(|it| store.put_chunk(&it))
+                        .transpose()?;
+                }
                 VerifiedItem::Period(period) => store.put_period(period)?,
                 VerifiedItem::Payloads(payloads) => store.put_payloads(payloads)?,
             }
-            tickets.push(ticket);
+            request_ids.push(id);
         }
-        if !tickets.is_empty() {
+        if !request_ids.is_empty() {
             store.commit()?;
         }
         if let Some(anchor) = &finalized {
@@ -274,7 +215,7 @@ impl JobContext {
             self.chain.reclaim_space()?;
         }
         Ok(Written {
-            tickets,
+            request_ids,
             anchor: store.get_anchor().cloned(),
             is_new_anchor: finalized.is_some(),
         })
@@ -290,11 +231,21 @@ impl JobContext {
     fn read(&self, read: Read) -> Result<Bytes, Refusal> {
         match read {
             Read::Item { query, max_bytes } => {
+                let content_bytes = max_bytes.saturating_sub(RESPONSE_OVERHEAD_BYTES);
                 let result = match &query {
                     HistoryQuery::Records(request) => self.reader.read_records_response(*request),
                     HistoryQuery::Chunk(request) => self.reader.read_chunk_response(*request),
                     HistoryQuery::Period(request) => self.reader.read_period_response(*request),
-                    HistoryQuery::Payloads(request) => self.reader.read_payload_response(request),
+                    HistoryQuery::Blocks(request) => {
+                        self.reader.read_blocks_response(*request, content_bytes)
+                    }
+                    HistoryQuery::Payloads(request) => {
+                        self.reader.read_payload_list(request, content_bytes)
+                    }
+                    HistoryQuery::PayloadPiece(request) => self.reader.read_payload_piece(*request),
+                    HistoryQuery::WholePayloads(request) => {
+                        self.reader.read_payload_response(request)
+                    }
                     _ => return Err(Refusal::InvalidRequest),
                 };
                 let item = result.map_err(convert_to_refusal)?;

@@ -4,10 +4,11 @@
 //! Events and the time go in; network commands and jobs come out. A `Job` holds all disk access and
 //! the verification of history. The caller runs it wherever it likes and returns its result.
 
+mod assemblies;
 mod backfill;
 mod coverage;
-mod deadlines;
 mod disk_forecast;
+mod fetcher;
 mod header_lookup;
 mod holder_searches;
 mod holders;
@@ -22,31 +23,34 @@ mod scrubber;
 mod server;
 mod shares;
 mod states;
+mod transfer;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_history::HistoryAnchor;
-use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
-use cassowary_history::backfill::{Action, Failure, Item};
-pub use cassowary_history::backfill::{DownloadOrder, SchedulerOptions};
+use cassowary_history::VerifyError;
+use cassowary_history::backfill::Action;
+use cassowary_history::backfill::limits::REQUEST_TIMEOUT;
+pub use cassowary_history::backfill::{DownloadOptions, DownloadOrder};
 use cassowary_history::checkpoint::CheckpointDownload;
 pub use cassowary_history::checkpoint::CheckpointError;
+use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES};
 use cassowary_history::messages::CheckpointStatus;
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_BLOCK_BYTES;
-use cassowary_types::p2p::{
-    NetworkCommand, NetworkEvent, PeerId, Refusal, RequestError, RequestId,
-};
+use cassowary_types::p2p::{NetworkEvent, PeerId, Refusal, RequestError, RequestId, Service};
 use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
 pub use root_queue::RootRequest;
 
+pub use self::assemblies::FetchTarget;
+use self::assemblies::VerifiedPiece;
 use self::backfill::Backfill;
-pub use self::coverage::build_availability;
-use self::deadlines::RequestDeadlines;
+pub use self::coverage::build_announcement;
 pub use self::disk_forecast::DiskForecast;
+pub use self::fetcher::{Fetched, Fetcher};
 use self::header_lookup::HeaderLookups;
 pub use self::holder_searches::SearchPlanner;
 pub use self::holders::Holders;
@@ -62,19 +66,19 @@ use self::scrubber::Scrubber;
 use self::server::Server;
 use self::shares::Shares;
 pub use self::shares::{LocalStake, MIN_ANNOUNCED_COPIES, ShareStatus};
+use self::transfer::PieceRequest;
 
-// Checkpoint pieces have no size notice, so each must fit the scheduler's default response limit.
-const _: () = assert!(MAX_PIECE_BYTES <= DEFAULT_RESPONSE_BYTES);
-const _: () = assert!(MAX_BLOCK_BYTES + MAX_MANIFEST_BYTES + 8 <= DEFAULT_RESPONSE_BYTES);
+// A checkpoint's pieces must fit the limit of a response.
+const _: () = assert!(MAX_PIECE_BYTES <= MAX_PIECE_RESPONSE_BYTES);
+const _: () = assert!(MAX_BLOCK_BYTES + MAX_MANIFEST_BYTES + 8 <= MAX_PIECE_RESPONSE_BYTES);
 
 pub struct HistoryService {
     context: Arc<JobContext>,
-    options: SchedulerOptions,
+    options: DownloadOptions,
     /// Connected and not banned.
     peers: BTreeSet<PeerId>,
     holders: Holders,
     outbox: Outbox,
-    request_deadlines: RequestDeadlines,
     download: Option<CheckpointDownload>,
     /// Whether `download` is for a snapshot, and not for the caller.
     is_snapshot_download: bool,
@@ -82,6 +86,7 @@ pub struct HistoryService {
     is_writing_snapshot: bool,
     snapshot_planner: SnapshotPlanner,
     backfill: Backfill,
+    pub fetcher: Fetcher,
     header_lookups: HeaderLookups,
     server: Server,
     scrubber: Scrubber,
@@ -90,9 +95,11 @@ pub struct HistoryService {
 }
 
 impl HistoryService {
-    pub fn new(context: Arc<JobContext>, options: SchedulerOptions) -> Self {
+    pub fn new(context: Arc<JobContext>, options: DownloadOptions) -> Self {
+        let mut outbox = Outbox::default();
         Self {
-            backfill: Backfill::new(context.reader.clone(), options),
+            backfill: Backfill::new(context.reader.clone(), options, outbox.allocate_request_ids()),
+            fetcher: Fetcher::new(options, outbox.allocate_request_ids()),
             header_lookups: HeaderLookups::default(),
             server: Server::new(context.snapshots.clone()),
             scrubber: Scrubber::new(options.seed),
@@ -101,8 +108,7 @@ impl HistoryService {
             options,
             peers: BTreeSet::new(),
             holders: Holders::default(),
-            outbox: Outbox::default(),
-            request_deadlines: RequestDeadlines::default(),
+            outbox,
             download: None,
             is_snapshot_download: false,
             is_writing_snapshot: false,
@@ -119,16 +125,17 @@ impl HistoryService {
         now: Timestamp,
     ) {
         let config = self.context.config.clone();
-        let mut download = CheckpointDownload::new(checkpoint, config, registry, self.options, now);
-        self.peers.iter().for_each(|peer| download.scheduler.add_peer(*peer, now));
-        self.outbox.forget_checkpoint_requests();
+        let options = (self.options, self.outbox.allocate_request_ids());
+        let mut download = CheckpointDownload::new(checkpoint, config, registry, options, now);
+        self.peers.iter().for_each(|peer| download.pieces.add_peer(*peer, now));
+        self.outbox.cancel_checkpoint_requests();
         (self.download, self.is_snapshot_download) = (Some(download), false);
     }
 
     /// Fetches what links the stored history to the trusted `anchor`, before the node adopts that.
     /// `Output::Checkpoint` ends it, at once if nothing is needed. A download of a checkpoint includes it.
     pub fn download_link(&mut self, anchor: Anchor, now: Timestamp) {
-        self.outbox.forget_checkpoint_requests();
+        self.outbox.cancel_checkpoint_requests();
         self.download = None;
         let history_anchor = HistoryAnchor::new(&anchor, &self.context.config);
         match self.context.find_link_chunk(&history_anchor) {
@@ -198,7 +205,7 @@ impl HistoryService {
                 }
             }
             None => {
-                self.outbox.forget_checkpoint_requests();
+                self.outbox.cancel_checkpoint_requests();
                 self.download = None;
             }
         }
@@ -232,12 +239,10 @@ impl HistoryService {
         match event {
             NetworkEvent::PeerConnected(peer) => {
                 self.peers.insert(peer);
-                self.backfill.scheduler.add_peer(peer, now);
-                self.download
-                    .iter_mut()
-                    .for_each(|download| download.scheduler.add_peer(peer, now));
+                self.backfill.items.add_peer(peer, now);
+                self.download.iter_mut().for_each(|download| download.pieces.add_peer(peer, now));
             }
-            NetworkEvent::PeerDisconnected(peer) => self.remove_peer(peer),
+            NetworkEvent::PeerDisconnected(peer) => self.remove_peer(peer, now),
             NetworkEvent::PeerShare { peer, record, is_listening } => {
                 if self.peers.contains(&peer) {
                     self.holders.set_record(peer, record, is_listening);
@@ -256,48 +261,58 @@ impl HistoryService {
                 self.server.uploads.finish(id, is_delivered, now)
             }
             NetworkEvent::Response { id, peer, result } => {
-                self.request_deadlines.remove_request(id);
                 let Some(purpose) = self.outbox.take_purpose(id) else { return };
                 // What a banned peer has sent is not worth verifying.
                 let is_connected = self.peers.contains(&peer);
                 let result = if is_connected { result } else { Err(RequestError::Disconnected) };
-                if let Err((peer, reason)) = self.handle_response(purpose, peer, result, now) {
-                    self.ban_peer(peer, reason);
+                if let Err((peer, reason)) = self.handle_response((id, peer), purpose, result, now)
+                {
+                    self.ban_peer(peer, reason, now);
                 }
             }
             NetworkEvent::LinkLoad(load) => {
                 self.server.uploads.handle_link_load(load);
-                self.request_deadlines.record_load(load.is_download_capped, now);
-                self.backfill.scheduler.handle_link_load(load, now);
-                self.download.iter_mut().for_each(|it| it.scheduler.handle_link_load(load, now));
+                self.fetcher.tracker.handle_link_load(load, now);
+                self.backfill.items.tracker.handle_link_load(load, now);
+                self.download
+                    .iter_mut()
+                    .for_each(|it| it.pieces.tracker.handle_link_load(load, now));
             }
-            NetworkEvent::Gossip { .. }
-            | NetworkEvent::ResponseProgress { .. }
-            | NetworkEvent::SignedRules(_) => {}
+            NetworkEvent::ResponseProgress { id, received_bytes } => {
+                self.fetcher.tracker.handle_progress(id, received_bytes, now);
+                self.backfill.items.tracker.handle_progress(id, received_bytes, now);
+                if let Some(download) = &mut self.download {
+                    download.pieces.tracker.handle_progress(id, received_bytes, now);
+                }
+            }
+            NetworkEvent::Gossip { .. } | NetworkEvent::SignedRules(_) => {}
         }
     }
 
     /// The error names a peer to ban and the reason.
     fn handle_response(
         &mut self,
+        (id, peer): (RequestId, PeerId),
         purpose: Purpose,
-        peer: PeerId,
         result: Result<Bytes, RequestError>,
         now: Timestamp,
     ) -> Result<(), (PeerId, String)> {
-        if let Purpose::CheckpointPiece(_, Item { index, .. }) = purpose {
-            let byte_count = result.as_ref().map(Bytes::len);
-            tracing::debug!(%peer, index, ?byte_count, "a checkpoint piece request ended");
-        }
         let describe = |error| (peer, format!("the response does not decode: {error:?}"));
         match (purpose, &mut self.download) {
             (Purpose::Availability { is_legacy }, _) if self.peers.contains(&peer) => {
-                self.backfill
-                    .handle_availability(peer, is_legacy, result, now)
-                    .map_err(describe)?;
+                (self.backfill.handle_announcement(
+                    (peer, is_legacy),
+                    result,
+                    &mut self.outbox,
+                    now,
+                ))
+                .map_err(|error| (peer, error.to_string()))?;
             }
-            (Purpose::Item(request), _) => {
-                self.backfill.handle_item(request, result, &mut self.outbox, now);
+            (Purpose::Piece(request), _) if request.is_read => {
+                self.fetcher.handle_response(request, result, &mut self.outbox, now);
+            }
+            (Purpose::Piece(request), _) => {
+                self.backfill.handle_response(request, result, &mut self.outbox, now);
             }
             (Purpose::Header(root), _) => {
                 if let Some(slot) = self.header_lookups.handle_response(root, peer, result.ok()) {
@@ -312,18 +327,44 @@ impl HistoryService {
                 tracing::debug!(%peer, ?status, "received a checkpoint status");
                 download.handle_status(peer, status, now);
             }
-            (Purpose::CheckpointPiece(ticket, item), Some(download)) => match result {
-                Ok(bytes) => download.handle_piece(ticket, peer, item, &bytes, now)?,
-                Err(error) => download.scheduler.handle_failure(ticket, error.into(), now),
+            (Purpose::CheckpointPiece, Some(download)) => match result {
+                Ok(bytes) => download.handle_piece(id, peer, &bytes, now)?,
+                Err(error) => download.pieces.handle_failure(id, error.into(), now),
             },
             (
-                Purpose::Availability { .. }
-                | Purpose::CheckpointStatus
-                | Purpose::CheckpointPiece(..),
+                Purpose::Availability { .. } | Purpose::CheckpointStatus | Purpose::CheckpointPiece,
                 _,
             ) => {}
         }
         Ok(())
+    }
+
+    fn handle_verification(
+        &mut self,
+        request: PieceRequest,
+        result: Result<(VerifiedPiece, usize), VerifyError>,
+        now: Timestamp,
+    ) {
+        let PieceRequest { id, peer, is_read, .. } = request;
+        match result {
+            Ok(piece) if is_read => self.fetcher.handle_verified(id, piece, now),
+            Ok(piece) => self.backfill.handle_verified(&request, piece, now),
+            // The fetcher would otherwise repeat the request without end.
+            Err(VerifyError::StaleRequest) if is_read => {
+                self.fetcher.handle_failure(id, Failure::Unavailable, now);
+            }
+            Err(VerifyError::StaleRequest) => {
+                self.backfill.items.handle_failure(id, Failure::Obsolete, now)
+            }
+            Err(error) => {
+                self.fetcher.handle_failure(id, Failure::Invalid, now);
+                self.backfill.items.handle_failure(id, Failure::Invalid, now);
+                let item = request.query.get_item().map(|item| (item.kind, item.get_slots().start));
+                let name =
+                    item.map_or(String::new(), |(kind, slot)| format!("{kind:?} at slot {slot}: "));
+                self.ban_peer(peer, format!("{name}{error}"), now);
+            }
+        }
     }
 
     /// An error is a failed write, which must stop the node.
@@ -333,13 +374,8 @@ impl HistoryService {
         now: Timestamp,
     ) -> Result<(), StorageError> {
         match result.0 {
-            Outcome::Verified { ticket, item } => self.backfill.queue_write(ticket, item, now),
-            Outcome::Forged { ticket, peer, reason } => {
-                self.backfill.scheduler.handle_invalid(ticket);
-                self.ban_peer(peer, reason);
-            }
-            Outcome::Obsolete { ticket } => {
-                self.backfill.scheduler.handle_failure(ticket, Failure::Obsolete, now);
+            Outcome::Verified { request, byte_count, result } => {
+                self.handle_verification(request, result.map(|piece| (piece, byte_count)), now);
             }
             Outcome::Written(result) => self.backfill.handle_written(result?, now),
             Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox),
@@ -362,14 +398,10 @@ impl HistoryService {
 
     /// Returns what to do now. Call it after each batch of inputs, and at `get_deadline`.
     pub fn poll_outputs(&mut self, now: Timestamp) -> Vec<Output> {
-        while let Some((id, peer)) = self.request_deadlines.take_expired(now) {
-            self.outbox.send_command(NetworkCommand::CancelRequest(id));
-            let result = Err(RequestError::Timeout);
-            self.handle_network_event(NetworkEvent::Response { id, peer, result }, now);
-        }
         self.plan_older_snapshot();
         self.poll_checkpoint_download(now);
         self.poll_link_download(now);
+        self.fetcher.poll(self.backfill.get_anchor(), &mut self.outbox, now);
         self.backfill.poll(&mut self.outbox, now);
         let received_bytes = self.backfill.get_progress().downloaded_bytes;
         self.shares.poll(
@@ -380,48 +412,26 @@ impl HistoryService {
             now,
         );
         self.scrubber.poll(&self.context.reader, &mut self.outbox);
-        self.server.poll(self.backfill.get_availability(), &mut self.outbox, now);
-        let download_deadline = self.download.as_ref().and_then(|it| it.scheduler.get_deadline());
+        self.server.poll(self.backfill.get_announcement(), &mut self.outbox, now);
+        let download_deadline = self.download.as_ref().and_then(|it| it.pieces.get_deadline());
         let deadlines = [
             download_deadline,
+            self.fetcher.get_deadline(),
             self.backfill.get_deadline(),
             self.server.get_deadline(),
             self.shares.get_deadline(&self.context.reader),
         ];
-        let outputs = self.outbox.take_outputs();
-        for output in &outputs {
-            if let Output::Command(NetworkCommand::Request(request)) = output {
-                self.request_deadlines.add_request(
-                    request,
-                    self.has_fixed_timeout(request.id),
-                    now,
-                );
-            }
-        }
-        self.deadline =
-            deadlines.into_iter().flatten().chain(self.request_deadlines.get_deadline()).min();
-        outputs
-    }
-
-    fn has_fixed_timeout(&self, id: RequestId) -> bool {
-        match (self.outbox.get_purpose(id), &self.download) {
-            (Some(Purpose::Item(item)), _) => {
-                self.backfill.scheduler.has_fixed_timeout(item.ticket)
-            }
-            (Some(Purpose::CheckpointPiece(ticket, _)), Some(download)) => {
-                download.scheduler.has_fixed_timeout(*ticket)
-            }
-            _ => false,
-        }
+        self.deadline = deadlines.into_iter().flatten().min();
+        self.outbox.take_outputs()
     }
 
     fn poll_checkpoint_download(&mut self, now: Timestamp) {
         let Some(download) = &mut self.download else { return };
         if let Some(result) = download.take_result() {
-            for peer in download.scheduler.iter_proven_peers() {
-                self.backfill.scheduler.mark_proven(peer);
+            for peer in download.pieces.tracker.iter_proven_peers() {
+                self.backfill.items.tracker.mark_proven(peer);
             }
-            self.outbox.forget_checkpoint_requests();
+            self.outbox.cancel_checkpoint_requests();
             self.download = None;
             match result {
                 Ok(anchor) if self.is_snapshot_download => {
@@ -443,10 +453,16 @@ impl HistoryService {
                     let query = download.build_status_query(peer, self.is_snapshot_download, now);
                     self.outbox.send_query(peer, query, 1, POLL_TIMEOUT, Purpose::CheckpointStatus);
                 }
-                Action::Request { ticket, peer, item, max_bytes, timeout } => {
-                    let query = download.build_piece_query(item);
-                    let purpose = Purpose::CheckpointPiece(ticket, item);
-                    self.outbox.send_query(peer, query, max_bytes, timeout, purpose);
+                Action::Request { id, peer, piece, max_bytes, .. } => {
+                    let (route, query) =
+                        ((id, peer, Service::Checkpoint), download.build_piece_query(piece.item));
+                    self.outbox.send_request(
+                        route,
+                        query,
+                        max_bytes,
+                        REQUEST_TIMEOUT,
+                        Purpose::CheckpointPiece,
+                    );
                 }
                 // A snapshot is not worth a change of the peer table.
                 Action::FindPeers if self.is_snapshot_download => {}
@@ -455,18 +471,19 @@ impl HistoryService {
         }
     }
 
-    fn ban_peer(&mut self, peer: PeerId, reason: String) {
+    fn ban_peer(&mut self, peer: PeerId, reason: String, now: Timestamp) {
         self.outbox.report_invalid_data(peer, reason);
-        self.remove_peer(peer);
+        self.remove_peer(peer, now);
     }
 
-    fn remove_peer(&mut self, peer: PeerId) {
+    fn remove_peer(&mut self, peer: PeerId, now: Timestamp) {
         self.peers.remove(&peer);
         self.holders.remove_peer(peer);
-        self.request_deadlines.remove_peer(peer);
-        self.backfill.remove_peer(peer);
+        self.outbox.legacy_peers.remove(&peer);
+        self.fetcher.remove_peer(peer, now);
+        self.backfill.remove_peer(peer, now);
         self.header_lookups.remove_peer(peer);
         self.server.remove_peer(peer);
-        self.download.iter_mut().for_each(|download| download.remove_peer(peer));
+        self.download.iter_mut().for_each(|download| download.remove_peer(peer, now));
     }
 }

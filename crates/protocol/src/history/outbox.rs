@@ -1,10 +1,10 @@
 //! Collects the service's outputs, and remembers why each request in flight was sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_history::backfill::{Action, Item, Ticket};
+use cassowary_history::backfill::Action;
 use cassowary_history::checkpoint::CheckpointError;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_state::Anchor;
@@ -13,7 +13,8 @@ use cassowary_types::p2p::{
 };
 use cassowary_types::{Encode, Root};
 
-use super::jobs::{ItemRequest, Job, Task};
+use super::jobs::{Job, Task};
+use super::transfer::PieceRequest;
 
 /// Timeout of checkpoint status requests, and of availability requests once they are due.
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -29,18 +30,21 @@ pub enum Output {
 
 pub(super) enum Purpose {
     Availability { is_legacy: bool },
-    Item(ItemRequest),
+    Piece(PieceRequest),
     CheckpointStatus,
-    CheckpointPiece(Ticket, Item),
+    CheckpointPiece,
     Header(Root),
 }
 
 #[derive(Default)]
 pub(super) struct Outbox {
     outputs: Vec<Output>,
-    /// Bounded by the limits of the schedulers and of `HeaderLookups`.
+    /// Bounded by the limits of the trackers and of `HeaderLookups`.
     purposes: BTreeMap<RequestId, Purpose>,
     next_request_id: u64,
+    id_range_count: u64,
+    /// The connected peers that have refused a query as invalid, as release 0.5.3 does.
+    pub legacy_peers: BTreeSet<PeerId>,
 }
 
 impl Outbox {
@@ -53,6 +57,9 @@ impl Outbox {
     }
 
     pub fn send_command(&mut self, command: NetworkCommand) {
+        if let NetworkCommand::CancelRequest(id) = command {
+            self.purposes.remove(&id);
+        }
         self.push(Output::Command(command));
     }
 
@@ -70,12 +77,25 @@ impl Outbox {
     ) {
         let id = RequestId(self.next_request_id);
         self.next_request_id += 1;
-        let service = match purpose {
-            Purpose::Availability { .. } | Purpose::Item(_) => Service::History,
-            Purpose::CheckpointStatus | Purpose::CheckpointPiece(..) | Purpose::Header(_) => {
-                Service::Checkpoint
-            }
-        };
+        let is_poll = matches!(purpose, Purpose::Availability { .. });
+        let service = if is_poll { Service::History } else { Service::Checkpoint };
+        self.send_request((id, peer, service), query, max_response_bytes, timeout, purpose);
+    }
+
+    /// Returns the first of the ids that a new download may use.
+    pub fn allocate_request_ids(&mut self) -> RequestId {
+        self.id_range_count += 1;
+        RequestId(self.id_range_count << 40)
+    }
+
+    pub fn send_request(
+        &mut self,
+        (id, peer, service): (RequestId, PeerId, Service),
+        query: HistoryQuery,
+        max_response_bytes: usize,
+        timeout: Duration,
+        purpose: Purpose,
+    ) {
         self.purposes.insert(id, purpose);
         let request = HistoryRequest { max_response_bytes: max_response_bytes as u32, query };
         let body = request.as_ssz_bytes().into();
@@ -83,28 +103,25 @@ impl Outbox {
         self.send_command(NetworkCommand::Request(request));
     }
 
-    pub fn get_purpose(&self, id: RequestId) -> Option<&Purpose> {
-        self.purposes.get(&id)
-    }
-
     pub fn take_purpose(&mut self, id: RequestId) -> Option<Purpose> {
         self.purposes.remove(&id)
     }
 
-    /// Makes the service ignore the responses to an ended checkpoint download.
-    pub fn forget_checkpoint_requests(&mut self) {
-        self.purposes.retain(|_, purpose| {
-            !matches!(purpose, Purpose::CheckpointStatus | Purpose::CheckpointPiece(..))
-        });
+    pub fn cancel_checkpoint_requests(&mut self) {
+        let is_for_checkpoint = |_: &_, purpose: &mut _| {
+            matches!(purpose, Purpose::CheckpointStatus | Purpose::CheckpointPiece)
+        };
+        let ids = self.purposes.extract_if(.., is_for_checkpoint).map(|(id, _)| id);
+        self.outputs.extend(ids.map(|id| Output::Command(NetworkCommand::CancelRequest(id))));
     }
 
     pub fn respond(&mut self, id: InboundId, result: Result<Bytes, Refusal>) {
         self.send_command(NetworkCommand::Respond { id, result });
     }
 
-    /// Sends a scheduler action that is not a request.
+    /// Sends a download's action that is not a request.
     pub fn send_peer_action(&mut self, action: Action) {
-        self.outputs.extend(action.to_peer_command().map(Output::Command));
+        action.to_command().into_iter().for_each(|command| self.send_command(command));
     }
 
     pub fn report_invalid_data(&mut self, peer: PeerId, reason: String) {

@@ -83,7 +83,7 @@ impl DownloadMeter {
         };
         // A peer of release 0.5.3 sends records with their blocks.
         let has_records = self.totals[ItemKind::Records as usize].1 > 0;
-        let chunk_kind = if has_records { ItemKind::Records } else { ItemKind::Chunk };
+        let chunk_kind = if has_records { ItemKind::Records } else { ItemKind::Blocks };
         let missing_bytes = estimate_bytes(chunk_kind, progress.missing_chunk_count)
             + estimate_bytes(ItemKind::Period, progress.missing_period_count)
             + estimate_bytes(

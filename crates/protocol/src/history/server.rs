@@ -1,13 +1,16 @@
 //! Answers the requests of `Service::History`, `Service::Checkpoint` and `Service::FinalizedBlocks`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use cassowary_history::backfill::limits::MAX_RESPONSE_BYTES;
+use cassowary_history::MAX_CHUNK_BYTES;
+use cassowary_history::announcement::{Announcement, RangeSet};
 use cassowary_history::backfill::{
     Announcer, ItemKind, JoinerProtection, UploadClass, UploadQueue, UploadRequest,
 };
-use cassowary_history::messages::{Bitmap, HistoryQuery, HistoryRequest, RecordAvailability};
+use cassowary_history::download::MAX_PIECE_RESPONSE_BYTES;
+use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
 use cassowary_types::p2p::{
@@ -34,7 +37,9 @@ pub(super) struct Server {
     announcer: Announcer,
     joiners: JoinerProtection,
     /// As of the last `poll`.
-    availability: RecordAvailability,
+    announcement: Announcement,
+    /// What each peer has, if it has received the last answer to its `HistoryQuery::Inventory`.
+    sent_announcements: BTreeMap<PeerId, Arc<Announcement>>,
     /// The requests in `announcer` that come from release 0.5.3.
     legacy_requests: BTreeSet<InboundId>,
 }
@@ -49,13 +54,15 @@ enum Answer {
 
 impl Server {
     pub fn new(snapshots: SnapshotStore) -> Self {
-        let (uploads, announcer, joiners, availability, legacy_requests) = Default::default();
+        let (uploads, announcer, joiners, announcement, sent_announcements, legacy_requests) =
+            Default::default();
         Self {
             uploads,
             states: ServedStates::new(snapshots),
             announcer,
             joiners,
-            availability,
+            announcement,
+            sent_announcements,
             legacy_requests,
         }
     }
@@ -64,6 +71,7 @@ impl Server {
         self.uploads.remove_peer(peer);
         self.announcer.remove_peer(peer);
         self.joiners.remove_peer(peer);
+        self.sent_announcements.remove(&peer);
     }
 
     pub fn handle_request(&mut self, request: InboundRequest, outbox: &mut Outbox, now: Timestamp) {
@@ -98,7 +106,8 @@ impl Server {
         }
         let HistoryRequest { max_response_bytes, query } =
             Decode::from_ssz_bytes(&request.body).map_err(|_| Refusal::InvalidRequest)?;
-        let max_bytes = MAX_RESPONSE_BYTES.min(max_response_bytes as usize);
+        let limit = if query.is_legacy() { MAX_CHUNK_BYTES } else { MAX_PIECE_RESPONSE_BYTES };
+        let max_bytes = limit.min(max_response_bytes as usize);
         Ok(match query {
             HistoryQuery::CheckpointStatus(status_request) => {
                 let status = self.states.get_status(status_request, now)?;
@@ -116,12 +125,23 @@ impl Server {
                 let byte_count = <BeaconBlockHeader as Encode>::ssz_fixed_len();
                 Answer::Queued(UploadClass::Joining, byte_count, Read::Header { root })
             }
+            // A client waits for these.
+            HistoryQuery::Blocks(_) | HistoryQuery::Payloads(_) | HistoryQuery::PayloadPiece(_)
+                if request.service == Service::Checkpoint =>
+            {
+                Answer::Queued(UploadClass::Joining, max_bytes, Read::Item { query, max_bytes })
+            }
             _ if request.service == Service::Checkpoint => return Err(Refusal::InvalidRequest),
             HistoryQuery::Availability(waits_for_change) => {
                 self.legacy_requests.insert(request.id);
                 Answer::Announcement { waits_for_change }
             }
-            HistoryQuery::Inventory(waits_for_change) => Answer::Announcement { waits_for_change },
+            HistoryQuery::Inventory(has_last_answer) => {
+                if !has_last_answer {
+                    self.sent_announcements.remove(&request.peer);
+                }
+                Answer::Announcement { waits_for_change: has_last_answer }
+            }
             query => {
                 Answer::Queued(UploadClass::Backfill, max_bytes, Read::Item { query, max_bytes })
             }
@@ -130,7 +150,7 @@ impl Server {
 
     /// A node that is downloading needs the protection for its own sources.
     fn protect_joiner(&mut self, peer: PeerId, now: Timestamp) {
-        if !self.availability.availability.is_downloading {
+        if !self.announcement.is_downloading {
             self.joiners.record_request(peer, now);
         }
     }
@@ -150,31 +170,41 @@ impl Server {
 
     fn send_announcements(&mut self, outbox: &mut Outbox, now: Timestamp) {
         let (requests, recent_uploads) = self.announcer.take_due_requests(now);
-        if !requests.is_empty() {
-            let get_bitmap = |kind| Bitmap::new(&recent_uploads[kind]);
-            let mut claims = self.availability.clone();
-            claims.availability.recent_uploads =
-                [ItemKind::Period, ItemKind::Chunk, ItemKind::Payloads].map(get_bitmap).into();
-            claims.uploaded_records = get_bitmap(ItemKind::Records);
-            let responses =
-                [claims.as_ssz_bytes(), claims.availability.as_ssz_bytes()].map(Bytes::from);
-            for (_, id) in requests {
-                let is_legacy = self.legacy_requests.remove(&id);
-                outbox.respond(id, Ok(responses[usize::from(is_legacy)].clone()));
+        if requests.is_empty() {
+            return;
+        }
+        let uploaded =
+            ItemKind::HISTORY.map(|kind| RangeSet::from_indices(recent_uploads[kind].iter()));
+        let announcement = Arc::new(Announcement { uploaded, ..self.announcement.clone() });
+        for (peer, id) in requests {
+            if self.legacy_requests.remove(&id) {
+                outbox.respond(id, Ok(announcement.to_availability().as_ssz_bytes().into()));
+                continue;
+            }
+            let base = self.sent_announcements.remove(&peer);
+            let (response, sent) = announcement.encode_changes(base.as_deref());
+            outbox.respond(id, Ok(response.into()));
+            if self.announcer.is_informed(peer) {
+                if sent != *announcement {
+                    // Its next request gets the rest at once.
+                    self.announcer.remove_peer(peer);
+                }
+                let sent = if sent == *announcement { announcement.clone() } else { sent.into() };
+                self.sent_announcements.insert(peer, sent);
             }
         }
     }
 
-    pub fn poll(&mut self, availability: &RecordAvailability, outbox: &mut Outbox, now: Timestamp) {
-        if self.availability != *availability {
-            self.availability = availability.clone();
+    pub fn poll(&mut self, announcement: &Announcement, outbox: &mut Outbox, now: Timestamp) {
+        if self.announcement != *announcement {
+            self.announcement = announcement.clone();
             self.announcer.record_change();
         }
         while let Some((id, read)) = self.uploads.pop(now) {
             if let Read::Item { query, .. } = &read
                 && let Some(item) = query.get_item()
-                && item.get_slots().start <= availability.availability.anchor_slot
-                && !availability.availability.is_downloading
+                && item.get_slots().start <= announcement.anchor_slot
+                && !announcement.is_downloading
             {
                 self.announcer.record_upload(item, now);
             }

@@ -8,7 +8,7 @@ use cassowary_history::download::{
     Failure, NewRequest, Offer, PayloadAssemblies, RequestTracker, Selection, TrackerEvent,
 };
 use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
-use cassowary_types::{PayloadHeader, Root, Timestamp};
+use cassowary_types::{Root, Timestamp};
 
 use super::fetch_class::{FetchClass, Subject};
 use super::limits::{MAX_RESPONSE_BYTES, RESPONSE_TARGET_BYTES};
@@ -47,12 +47,16 @@ struct ClassState {
     /// See `SHARED_RESPONSE_TIME`.
     shared_target_bytes: usize,
     assemblies: PayloadAssemblies<Root>,
+    /// When a header or a piece last arrived, until the retry delay has passed. Meanwhile, no 0.5.3 peer is asked
+    /// for a payload that is being assembled.
+    piece_time: Option<Timestamp>,
 }
 
 pub struct Fetches {
     classes: [ClassState; FetchClass::ALL.len()],
     /// The peers that have refused `ChainRequest::Payloads`, as release 0.5.3 does.
     legacy_peers: BTreeSet<PeerId>,
+    retry_delay: Duration,
 }
 
 impl Fetches {
@@ -62,8 +66,9 @@ impl Fetches {
             item_bytes: usize::MAX,
             shared_target_bytes: 0,
             assemblies: PayloadAssemblies::new(class.get_max_assembly_count()),
+            piece_time: None,
         });
-        Self { classes, legacy_peers: BTreeSet::new() }
+        Self { classes, legacy_peers: BTreeSet::new(), retry_delay: requester.get_retry_delay() }
     }
 
     pub fn get_tracker(&mut self, class: FetchClass) -> &mut RequestTracker<Fetch> {
@@ -74,16 +79,14 @@ impl Fetches {
         &mut self.classes[class as usize].assemblies
     }
 
-    /// The first `header` of a payload ends the other requests that start with it. They would bring the same
-    /// header, or from a 0.5.3 peer the same bytes as the pieces.
-    pub fn add_header(&mut self, fetch: &Fetch, header: PayloadHeader) {
-        let ClassState { tracker, assemblies, .. } = &mut self.classes[fetch.class as usize];
-        let root = header.envelope.message.beacon_block_root;
-        if assemblies.get(&root).is_none() {
-            let is_obsolete = |other: &Fetch| other.subject.get_first_payload() == Some(root);
-            tracker.cancel_requests(is_obsolete, fetch.send_time + fetch.response.1);
-            assemblies.add_header(root, header);
-        }
+    /// Call it when `fetch` has brought the header or a piece of the payload `root`. Other requests that start
+    /// with that payload would bring the header again, or from a 0.5.3 peer the same bytes as the pieces.
+    pub fn cancel_whole_fetches(&mut self, fetch: &Fetch, root: Root) {
+        let is_obsolete = |other: &Fetch| matches!(&other.subject, Subject::Payloads(it) if it.first() == Some(&root));
+        let (class, now) =
+            (&mut self.classes[fetch.class as usize], fetch.send_time + fetch.response.1);
+        class.tracker.cancel_requests(is_obsolete, now);
+        class.piece_time = Some(now);
     }
 
     pub fn iter_trackers(&mut self) -> impl Iterator<Item = &mut RequestTracker<Fetch>> {
@@ -125,7 +128,10 @@ impl Fetches {
     }
 
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        self.classes.iter().filter_map(|class| class.tracker.get_deadline()).min()
+        let list_times = |class: &ClassState| {
+            [class.tracker.get_deadline(), class.piece_time.map(|time| time + self.retry_delay)]
+        };
+        self.classes.iter().flat_map(list_times).flatten().min()
     }
 
     /// Returns the time from which no fetch in flight is expected to end soon.
@@ -200,7 +206,14 @@ impl Fetches {
         // What a class is fetching is reserved in the later ones, until its request is late.
         let mut earlier_subjects = Vec::new();
         for (class, state) in FetchClass::ALL.into_iter().zip(&mut self.classes) {
-            let ClassState { tracker, item_bytes, shared_target_bytes, assemblies } = state;
+            let ClassState { tracker, item_bytes, shared_target_bytes, assemblies, piece_time } =
+                state;
+            if piece_time
+                .take_if(|time| !(*time..*time + self.retry_delay).contains(&now))
+                .is_some()
+            {
+                tracker.invalidate_offers();
+            }
             let (min_count, max_count) = class.get_item_counts().into_inner();
             tracker.send_requests(now, |offer: &Offer<Fetch>| {
                 let is_legacy = self.legacy_peers.contains(&offer.peer);
@@ -219,9 +232,12 @@ impl Fetches {
                 let mut select = |fetches: &[&[&Fetch]]| {
                     let own = fetches.iter().copied().flatten().map(|fetch| &fetch.subject);
                     let reserved = Vec::from_iter(own.chain(&earlier_subjects));
-                    select_with_pieces(assemblies, is_legacy, reserved, |reserved| {
-                        select_subject(offer.peer, class, item_count, reserved)
-                    })
+                    select_with_pieces(
+                        assemblies,
+                        (is_legacy, piece_time.is_some()),
+                        reserved,
+                        |reserved| select_subject(offer.peer, class, item_count, reserved),
+                    )
                 };
                 let selection = match select(&[offer.reserved, offer.slow]) {
                     Selection::Blocked if !offer.slow.is_empty() => select(&[offer.reserved]),
@@ -252,10 +268,10 @@ impl Fetches {
                     context.commands.push(NetworkCommand::CancelRequest(id));
                 }
             }
-            let delay = requester.get_retry_delay();
             for (_, fetch) in tracker.iter_in_flight() {
-                earlier_subjects
-                    .extend((now < fetch.send_time + delay).then(|| fetch.subject.clone()));
+                earlier_subjects.extend(
+                    (now < fetch.send_time + self.retry_delay).then(|| fetch.subject.clone()),
+                );
                 in_flight_count += 1;
             }
         }
@@ -266,7 +282,7 @@ impl Fetches {
 /// Replaces a payload that `select` returns first with its next piece, if its header has arrived.
 fn select_with_pieces(
     assemblies: &PayloadAssemblies<Root>,
-    is_legacy: bool,
+    (is_legacy, are_pieces_arriving): (bool, bool),
     reserved: Vec<&Subject>,
     select: impl FnOnce(&[&Subject]) -> Selection<Subject>,
 ) -> Selection<Subject> {
@@ -275,8 +291,9 @@ fn select_with_pieces(
         let mut pieces =
             assembly.iter_missing_indices().map(|index| Subject::new_piece(root, index));
         let is_free = |piece: &Subject| !reserved.contains(&piece);
-        let is_blocked =
-            is_legacy && reserved.iter().any(|it| it.get_first_payload() == Some(root));
+        let is_blocked = is_legacy
+            && (are_pieces_arriving
+                || reserved.iter().any(|it| matches!(it, Subject::PayloadPiece(_))));
         next_pieces.insert(root, pieces.find(is_free).filter(|_| !is_blocked));
     }
     let blocked_roots = next_pieces.iter().filter(|(_, piece)| piece.is_none());

@@ -165,7 +165,10 @@ impl Sync {
                     let root = header.envelope.message.beacon_block_root;
                     let outcome = importer.chain.verify_payload_header(&header);
                     if count_imported(vec![outcome])? > 0 && roots.contains(&root) {
-                        self.fetches.add_header(fetch, header);
+                        let assemblies = self.fetches.get_assemblies(fetch.class);
+                        if assemblies.add_header(root, header) {
+                            self.fetches.cancel_whole_fetches(fetch, root);
+                        }
                     }
                 }
             }
@@ -192,7 +195,9 @@ impl Sync {
             verify_payload_piece(assembly.get_header(), index, response).ok_or_else(|| {
                 Failure::Invalid(format!("piece {index} of the payload of block {root} is forged"))
             })?;
-        match assemblies.add_piece(&root, piece) {
+        let envelope = assemblies.add_piece(&root, piece);
+        self.fetches.cancel_whole_fetches(fetch, root);
+        match envelope {
             Some(envelope) => count_imported(importer.chain.import_payloads([envelope])?),
             None => Ok(1),
         }

@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cassowary_history::download::collect_payload_entries;
+use cassowary_history::messages::PayloadPieceRequest;
 use cassowary_history::{
     AnchorData, BlockCommitments, BlockOutline, BlocksRequest, ChunkRequest, PayloadCommitments,
     PayloadRequest, PeriodRequest, TARGET_PAYLOAD_RESPONSE_BYTES, encode_payload_response,
@@ -334,6 +336,32 @@ impl HistoryReader {
             return Err(HistoryError::NotYetVerified);
         }
         Ok(snapshot.read_period_bytes(request.period)?.into())
+    }
+
+    /// Returns the list of `PayloadEntry` for the first slots of `request` that fit `max_bytes`.
+    pub fn read_payload_list(
+        &self,
+        request: &PayloadRequest,
+        max_bytes: usize,
+    ) -> Result<Bytes, HistoryError> {
+        check_payload_request(request)?;
+        let snapshot = self.0.get_snapshot();
+        // The read of a payload that is not stored ends the list, or yields the error.
+        let get_length = |slot| snapshot.read_payload(slot, PayloadStore::get_length).unwrap_or(0);
+        let payloads = request.slots.iter().map(|slot| (*slot, get_length(*slot)));
+        let entries = collect_payload_entries(payloads, max_bytes, |slot, is_header| {
+            snapshot.read_payload(slot, |store, slot, root| store.read_entry(slot, root, is_header))
+        });
+        Ok(entries?.as_ssz_bytes().into())
+    }
+
+    pub fn read_payload_piece(&self, request: PayloadPieceRequest) -> Result<Bytes, HistoryError> {
+        let read = |store: &PayloadStore, slot, root| store.read_piece(slot, root, request.index);
+        let piece = Some(self.0.get_snapshot().read_payload(request.slot, read)?);
+        piece
+            .filter(|it| !it.is_empty())
+            .map(Bytes::from)
+            .ok_or(HistoryError::NotFound("the payload has no such piece"))
     }
 
     pub fn read_payload_response(&self, request: &PayloadRequest) -> Result<Bytes, HistoryError> {

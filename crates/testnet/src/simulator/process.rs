@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cassowary_network::ChannelId;
 use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::history::{
-    HistoryService, HistoryStores, Job, JobContext, Output, SchedulerOptions,
+    DownloadOptions, HistoryService, HistoryStores, Job, JobContext, Output,
 };
 use cassowary_protocol::signer::SignerEvent;
 use cassowary_protocol::start::{Fallback, MissingAnchor};
@@ -132,8 +132,7 @@ impl NodeProcess {
         let store = recover_finality(config, store, floor, &history_reader)?;
         let stores = HistoryStores { history, snapshots, chain: store.clone() };
         let job_context = Arc::new(JobContext::new(config.clone(), stores));
-        let options =
-            SchedulerOptions { seed: environment.driver.process_id, ..Default::default() };
+        let options = DownloadOptions { seed: environment.driver.process_id, ..Default::default() };
         let missing = MissingAnchor::find(config, &store, &history_reader, floor, checkpoint)?;
         let mut process = Self {
             node: None,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use cassowary_history::backfill::SchedulerOptions;
+use cassowary_history::backfill::DownloadOptions;
 use cassowary_protocol::history::{HistoryService, HistoryStores, JobContext, Output};
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{
@@ -28,7 +28,7 @@ pub const WITHHELD_EPOCH: Epoch = 275;
 /// Contains a whole chunk.
 const SKIPPED_SLOTS: Range<Slot> = 1000..1400;
 /// Its payload exceeds the default response limit.
-const LARGE_PAYLOAD_SLOT: Slot = 8501;
+pub const LARGE_PAYLOAD_SLOT: Slot = 8501;
 
 pub struct Fixture {
     pub config: NetworkConfig,
@@ -144,7 +144,7 @@ impl Node {
         let stores = HistoryStores { history, snapshots, chain: chain.clone() };
         let context = Arc::new(JobContext::new(config.clone(), stores));
         let service =
-            HistoryService::new(context.clone(), SchedulerOptions { seed, ..Default::default() });
+            HistoryService::new(context.clone(), DownloadOptions { seed, ..Default::default() });
         Self { service, context, reader, chain, history_disk, chain_disk }
     }
 

@@ -6,6 +6,7 @@ mod checkpoint;
 mod fixture;
 mod forgery;
 mod network;
+mod pieces;
 mod records;
 mod recovery;
 mod rejoin;

@@ -23,8 +23,6 @@ const HONEST_DELAY_MS: std::ops::Range<u64> = 20..60;
 /// Hostile peers are faster than honest ones.
 const HOSTILE_DELAY: Duration = Duration::from_millis(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-/// The last variant of `HistoryQuery` in release 0.5.3.
-const LAST_LEGACY_SELECTOR: u8 = 6;
 const MAX_RUN_TIME: Duration = Duration::from_secs(300);
 /// The peer that sends the requests of `Network::query`.
 const CLIENT: PeerId = PeerId(Root::ZERO);
@@ -52,6 +50,8 @@ pub struct Network {
     pub legacy_peers: BTreeSet<PeerId>,
     /// The queries that honest nodes have received.
     pub queries: Vec<HistoryQuery>,
+    /// Replaces the limit of each request for blocks, so that a chunk takes several responses.
+    pub max_blocks_bytes: Option<u32>,
     pub forged_response_count: usize,
     pub request_count: usize,
     pub checkpoints: BTreeMap<PeerId, Result<Anchor, CheckpointError>>,
@@ -319,8 +319,7 @@ impl Network {
         self.schedule(timeout, Event::Response(id, Err(RequestError::Timeout)));
         let Some(forger) = self.forgers.get_mut(&peer) else {
             let query = HistoryRequest::from_ssz_bytes(&body).ok().map(|request| request.query);
-            let is_unknown =
-                query.as_ref().is_some_and(|it| it.as_ssz_bytes()[0] > LAST_LEGACY_SELECTOR);
+            let is_unknown = query.as_ref().is_some_and(HistoryQuery::is_refused_by_legacy_peers);
             if is_unknown && self.legacy_peers.contains(&peer) {
                 let result = Err(Refusal::InvalidRequest.into());
                 return self.schedule(
@@ -328,6 +327,14 @@ impl Network {
                     Event::Response(id, result),
                 );
             }
+            let body = match (&query, self.max_blocks_bytes) {
+                (Some(query @ HistoryQuery::Blocks(_)), Some(max_response_bytes)) => {
+                    HistoryRequest { max_response_bytes, query: query.clone() }
+                        .as_ssz_bytes()
+                        .into()
+                }
+                _ => body,
+            };
             self.queries.extend(query);
             let (event, delay) = (
                 NetworkEvent::Request {

@@ -44,11 +44,12 @@ async fn run_attack(behaviour: Behaviour, test: impl AsyncFnOnce(Channel)) {
     }
 }
 
-/// Returns the next event other than `NetworkEvent::LinkLoad`.
+/// Returns the next event other than a report.
 async fn receive_event(channel: &mut Channel) -> NetworkEvent {
     loop {
         match channel.events.recv().await.unwrap() {
             NetworkEvent::LinkLoad(_)
+            | NetworkEvent::ResponseProgress { .. }
             | NetworkEvent::PeerShare { .. }
             | NetworkEvent::SignedRules(_) => {}
             event => return event,

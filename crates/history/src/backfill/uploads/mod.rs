@@ -19,6 +19,7 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::{InboundId, LinkLoad, PeerId, TransferAccount};
 
 use super::limits::*;
+use crate::download::MAX_PIECE_RESPONSE_BYTES;
 use crate::recent_bytes::RecentBytes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -193,7 +194,7 @@ impl<Request> UploadQueue<Request> {
             let unread_bytes = if is_joining { JOINING_UNREAD_BYTES } else { 0 };
             let available_bytes = match flow.backoff_end_time <= now {
                 true if own_bytes == 0 => free_bytes + slow_bytes,
-                false if waiting.max_bytes > DEFAULT_RESPONSE_BYTES => {
+                false if waiting.max_bytes > MAX_PIECE_RESPONSE_BYTES => {
                     free_bytes.saturating_sub(FAST_READER_BYTES)
                 }
                 _ => free_bytes,
@@ -233,7 +234,7 @@ impl<Request> UploadQueue<Request> {
         let Some(flow) = self.flows.get_mut(&key) else { return };
         if is_delivered {
             flow.delivered.add_bytes(held_bytes, now);
-            if held_bytes > DEFAULT_RESPONSE_BYTES {
+            if held_bytes > MAX_PIECE_RESPONSE_BYTES {
                 (flow.discard_count, flow.backoff_end_time) = (0, Timestamp::ZERO);
             }
         } else {

@@ -18,7 +18,7 @@ fn create_request(
     class: UploadClass,
     account: TransferAccount,
 ) -> UploadRequest {
-    UploadRequest { id, peer: get_peer(index), class, max_bytes: DEFAULT_RESPONSE_BYTES, account }
+    UploadRequest { id, peer: get_peer(index), class, max_bytes: MAX_PIECE_RESPONSE_BYTES, account }
 }
 
 /// Queues two requests for each account, and returns the accounts' indices in the order of service.

@@ -4,7 +4,7 @@
 //! the bytes so far. The times are those of the peer that would take over, so nobody can extend its own.
 //! Only a second request can tell a slow sender from a saturated downlink. A request that competes with
 //! one that is receiving is therefore a *trial*: few run at a time, and each is cancelled unless it is twice
-//! as fast as its rival.
+//! as fast as its rival and takes that rate from no other request.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -15,18 +15,18 @@ use cassowary_types::p2p::{PeerId, RequestId};
 use super::{RequestTracker, Urgency};
 use crate::download::limits::*;
 use crate::download::peer::Peer;
-use crate::download::request::{NewRequest, Offer, Request, Selection, Subject};
+use crate::download::request::{NewRequest, Offer, Request, Selection, Subject, Trial};
 
 /// The peer with the lowest one is asked first.
 type Rank = (u8, u128, Reverse<u128>);
 
 /// How a further request fits the limits.
-enum Capacity {
-    Free,
-    /// It replaces this silent, overdue request.
-    Displacing(RequestId),
-    /// It is a trial against a request of this rate.
-    Trial(f64),
+#[derive(Default)]
+struct Capacity {
+    /// The silent, overdue requests that it replaces.
+    displaced_ids: Vec<RequestId>,
+    /// Set if it exceeds the limits as a trial against this request.
+    rival_id: Option<RequestId>,
 }
 
 impl<S: Subject> RequestTracker<S> {
@@ -41,6 +41,7 @@ impl<S: Subject> RequestTracker<S> {
         }
         let mut timer = Timer { now, next_time: Timestamp::MAX };
         self.end_trials(&mut timer);
+        self.cancel_early_copies(&mut timer);
         let (min_delay, proven_count) = (self.options.min_delay, self.iter_proven_peers().count());
         let credit_time = self.quota.refill(proven_count, min_delay, now);
         let sources = self.peers.iter().filter(|(_, peer)| peer.is_source);
@@ -150,13 +151,13 @@ impl<S: Subject> RequestTracker<S> {
 
     /// A trial that stays silent costs nothing, and so does not count for long.
     fn can_start_trial(&self, timer: &mut Timer) -> bool {
-        let trials = self.requests.values().filter(|request| request.rival_rate.is_some());
+        let trials = self.requests.values().filter(|request| request.trial.is_some());
         let is_running = |request: &&Request<S>| {
             request.is_receiving() || !timer.is_due(request.send_time + self.options.min_delay)
         };
-        let receiving_count =
-            self.count_requests(|it| it.is_receiving() && it.rival_rate.is_none());
+        let receiving_count = self.count_requests(|it| it.is_receiving() && it.trial.is_none());
         trials.filter(is_running).count() <= receiving_count / RECEIVING_REQUESTS_PER_TRIAL
+            && timer.is_due(self.next_trial_time)
     }
 
     /// Returns whether `select` has sent a request to peer `id`.
@@ -173,7 +174,9 @@ impl<S: Subject> RequestTracker<S> {
             let is_overdue = request.is_in_flight()
                 && request.peer != id
                 && !self.download_limit.is_capped
-                && (can_start_trial || !self.is_rival(request, peer))
+                && (can_start_trial
+                    || !self.is_rival(request, peer)
+                    || peer.is_clearly_faster(request.get_rate(now)))
                 && timer.is_due(self.get_overdue_time(request, peer, now));
             match is_overdue {
                 true if self.is_rival(request, peer) => slow.push(&request.subject),
@@ -214,49 +217,58 @@ impl<S: Subject> RequestTracker<S> {
         overdue: &[(RequestId, &Request<S>)],
         timer: &mut Timer,
     ) -> Option<Capacity> {
-        let options = &self.options;
-        let (in_flight_count, reserved_bytes) = self.get_load();
-        if in_flight_count - overdue.len() >= options.max_active_count {
+        let (options, mut capacity) = (&self.options, Capacity::default());
+        if self.get_load().0 - overdue.len() >= options.max_active_count {
             return None;
         }
-        let is_counted =
-            |request: &Request<S>| request.is_in_flight() && request.rival_rate.is_none();
         let is_oversized = |byte_count| byte_count > options.max_response_bytes;
-        let oversized_requests =
-            self.requests.values().filter(|it| is_oversized(it.reserved_bytes));
-        let oversized_bytes: usize = oversized_requests.map(|it| it.reserved_bytes).sum();
-        // A reservation becomes resident only later, so all of them must fit the free memory.
-        let needed_bytes = reserved_bytes + max_bytes;
-        let pool_bytes = options.pool.get_limit(0, needed_bytes);
-        let is_oversized_full =
-            is_oversized(max_bytes) && oversized_bytes + max_bytes > MAX_OVERSIZED_BYTES;
-        let are_probes_full = !peer.is_proven()
-            && self.count_requests(|it| is_counted(it) && it.is_probe)
-                >= options.max_request_count / 2;
-        // The last response of the pool is kept for a trial.
-        let is_full = self.count_requests(is_counted) >= options.max_request_count
-            || needed_bytes + options.max_response_bytes > pool_bytes;
-        if !is_oversized_full && !are_probes_full && !is_full {
-            return Some(Capacity::Free);
+        loop {
+            let is_open = |id: &RequestId| !capacity.displaced_ids.contains(id);
+            let requests = self.requests.iter().filter(|(id, _)| is_open(id)).map(|(_, it)| it);
+            let counted = requests.clone().filter(|it| it.is_in_flight() && it.trial.is_none());
+            let reservations = requests.map(|it| it.reserved_bytes).chain([max_bytes]);
+            // A reservation becomes resident only later, so all of them must fit the free memory.
+            let needed_bytes: usize = reservations.clone().sum();
+            let pool_bytes = options.pool.get_limit(0, needed_bytes);
+            let is_oversized_full = is_oversized(max_bytes)
+                && reservations.filter(|it| is_oversized(*it)).sum::<usize>() > MAX_OVERSIZED_BYTES;
+            let are_probes_full = !peer.is_proven()
+                && counted.clone().filter(|it| it.is_probe).count()
+                    >= options.max_request_count / 2;
+            // The last response of the pool is kept for a trial.
+            let is_full = counted.clone().count() >= options.max_request_count
+                || needed_bytes + options.max_response_bytes > pool_bytes;
+            if !is_oversized_full && !are_probes_full && !is_full {
+                return Some(capacity);
+            }
+            let candidates = overdue.iter().filter(|(id, request)| {
+                is_open(id)
+                    && (request.is_probe || !are_probes_full)
+                    && (is_oversized(request.reserved_bytes) || !is_oversized_full)
+            });
+            let (rivals, mut silent): (Vec<_>, Vec<_>) =
+                candidates.partition(|it| self.is_rival(it.1, peer));
+            silent.retain(|(_, it)| match (peer.is_proven(), it.is_probe) {
+                (true, true) => true,
+                (false, false) => false,
+                _ => timer.is_due(it.send_time + self.get_hedging_delay(peer)),
+            });
+            // The oldest are displaced only if no younger one can become overdue.
+            let is_retained = !is_oversized_full
+                && counted.filter(|it| it.is_probe && !it.is_receiving()).count() > silent.len();
+            let last = silent.last().filter(|_| !is_retained);
+            if let Some((id, _)) = silent.get(RETAINED_SILENT_REQUESTS).copied().or(last.copied()) {
+                capacity.displaced_ids.push(id);
+                continue;
+            }
+            // A trial is short, so it may use what its slow rival has reserved and not yet received.
+            let (rival_id, rival) =
+                rivals.iter().min_by_key(|(_, it)| it.get_rate(timer.now) as u64)?;
+            let unused_bytes = rival.reserved_bytes.saturating_sub(rival.received_bytes);
+            capacity.rival_id = Some(*rival_id);
+            return (needed_bytes <= options.pool.max_bytes.min(pool_bytes + unused_bytes))
+                .then_some(capacity);
         }
-        let rivals = overdue.iter().filter(|(_, request)| {
-            (request.is_probe || !are_probes_full)
-                && (is_oversized(request.reserved_bytes) || !is_oversized_full)
-        });
-        let (receiving, mut silent): (Vec<_>, Vec<_>) =
-            rivals.partition(|it| self.is_rival(it.1, peer));
-        silent.retain(|(_, it)| timer.is_due(it.send_time + self.get_hedging_delay(peer)));
-        let needs_retention = silent.len() <= RETAINED_SILENT_REQUESTS
-            && self.count_requests(|it| it.is_in_flight() && !it.is_receiving()) > silent.len()
-            && !is_oversized_full;
-        if let Some((id, rival)) = silent.get(RETAINED_SILENT_REQUESTS).or(silent.last())
-            && !needs_retention
-            && needed_bytes - rival.reserved_bytes <= pool_bytes
-        {
-            return Some(Capacity::Displacing(*id));
-        }
-        let rate = receiving.iter().map(|(_, it)| it.get_rate(timer.now)).reduce(f64::min)?;
-        (needed_bytes <= pool_bytes).then_some(Capacity::Trial(rate))
     }
 
     fn add_request(
@@ -270,12 +282,18 @@ impl<S: Subject> RequestTracker<S> {
         let copies = self.requests.values().filter(|it| it.subject.overlaps(&new.subject));
         let is_copy = copies.clone().any(Request::is_in_flight);
         let rivals = copies.filter(|it| self.is_rival(it, &self.peers[&id]));
-        let mut rival_rate = rivals.map(|it| it.get_rate(now)).reduce(f64::max);
-        match capacity {
-            Capacity::Free => {}
-            Capacity::Displacing(rival) => self.cancel_request(rival, now),
-            Capacity::Trial(rate) => rival_rate = rival_rate.or(Some(rate)),
-        }
+        let rival = rivals
+            .max_by_key(|it| it.progress_bytes)
+            .or(capacity.rival_id.map(|id| &self.requests[&id]));
+        let trial = rival.map(|rival| Trial {
+            rival_rate: rival.get_rate(now),
+            rival_bytes: rival.progress_bytes,
+            is_clearly_faster: self.peers[&id].is_clearly_faster(rival.get_rate(now)),
+            displaced_id: capacity.rival_id,
+            total_rate: self.recent_bytes.get_rate(now),
+            total_bytes: self.total_bytes,
+        });
+        capacity.displaced_ids.into_iter().for_each(|id| self.cancel_request(id, now));
         if self.is_turn_due(now) {
             self.turn = (Some(new.id), now + 2 * self.options.min_delay);
         }
@@ -296,35 +314,55 @@ impl<S: Subject> RequestTracker<S> {
             latency: None,
             is_probe,
             is_suspect: (is_probe && is_copy) || peer.has_failed(),
-            rival_rate,
+            is_early_copy: is_copy && trial.is_none(),
+            trial,
         };
         self.requests.insert(new.id, request);
         // Peers that have had their offer may be able to repeat this request.
         timer.is_due(now + self.options.min_delay / SILENT_COPIES_PER_DELAY);
     }
 
-    /// Cancels the trials that have not been faster than their rivals. A faster one replaces its rival.
-    fn end_trials(&mut self, timer: &mut Timer) {
-        let (duration, now) = (self.options.min_delay / 2, timer.now);
-        let find_ended_trial = |tracker: &Self, timer: &mut Timer| {
-            tracker.requests.iter().find_map(|(id, request)| {
-                let (rival_rate, start_time) =
-                    request.rival_rate.zip(request.first_progress_time)?;
-                let end_time = start_time.max(request.send_time + duration) + duration;
-                let is_faster = request.get_rate(now) >= rival_rate * f64::from(SPEEDUP_FACTOR);
-                timer.is_due(end_time).then_some((*id, rival_rate, is_faster))
-            })
+    /// Cancels each copy of a silent request that has since begun to arrive and is not behind.
+    fn cancel_early_copies(&mut self, timer: &mut Timer) {
+        let is_redundant = |(id, copy): &(&RequestId, &Request<S>)| {
+            let is_ahead = |(_, original): (_, &Request<S>)| {
+                original.subject.overlaps(&copy.subject)
+                    && self.peers.get(&copy.peer).is_some_and(|peer| self.is_rival(original, peer))
+                    && original.received_bytes >= copy.received_bytes
+            };
+            copy.is_early_copy && copy.is_receiving() && self.requests.range(..**id).any(is_ahead)
         };
-        while let Some((id, rival_rate, is_faster)) = find_ended_trial(self, timer) {
-            self.requests.entry(id).and_modify(|request| request.rival_rate = None);
-            let subject = &self.requests[&id].subject;
-            let others = self.requests.iter().filter(|(other_id, other)| {
-                **other_id != id && other.is_receiving() && other.get_rate(now) < 2.0 * rival_rate
-            });
-            let rival = others.min_by_key(|(_, other)| {
-                (!other.subject.overlaps(subject), other.get_rate(now) as u64)
-            });
-            if let Some(loser) = if is_faster { rival.map(|(id, _)| *id) } else { Some(id) } {
+        let mut redundant_ids = Vec::new();
+        for (id, copy) in self.requests.iter().filter(is_redundant) {
+            let end_time =
+                copy.first_progress_time.unwrap_or_default() + self.options.min_delay / 2;
+            redundant_ids.extend(timer.is_due(end_time).then_some(*id));
+        }
+        redundant_ids.into_iter().for_each(|id| self.cancel_request(id, timer.now));
+    }
+
+    /// Cancels the trials that have not added twice their rival's rate to that of all responses.
+    fn end_trials(&mut self, timer: &mut Timer) {
+        let (min_delay, now) = (self.options.min_delay, timer.now);
+        while let Some((&id, request)) = self.requests.iter_mut().find(|(_, request)| {
+            let start_time = request.trial.and(request.first_progress_time);
+            start_time.is_some_and(|time| {
+                timer.is_due(time.max(request.send_time + min_delay / 2) + min_delay / 2)
+            })
+        }) && let Some(trial) = request.trial.take()
+        {
+            let (rate, duration) = (request.get_rate(now), now.saturating_sub(request.send_time));
+            let total_rate = (self.total_bytes - trial.total_bytes) as f64 / duration.as_secs_f64();
+            let is_saturated = total_rate - trial.total_rate < rate / 2.0;
+            if is_saturated {
+                self.next_trial_time = now + min_delay * SATURATION_PAUSE;
+            }
+            let is_faster = rate >= trial.rival_rate * f64::from(SPEEDUP_FACTOR);
+            let has_overtaken = request.progress_bytes >= trial.rival_bytes * CLEAR_SPEEDUP_FACTOR;
+            let is_measured = request.progress_bytes >= MIN_TRIAL_BYTES;
+            let has_won = is_faster
+                && (trial.is_clearly_faster || has_overtaken || (is_measured && !is_saturated));
+            if let Some(loser) = if has_won { trial.displaced_id } else { Some(id) } {
                 self.cancel_request(loser, now);
             }
         }

@@ -19,6 +19,7 @@ use super::link::{DownloadLimit, SourceWindow};
 use super::peer::Peer;
 use super::quota::ProbeQuota;
 use super::request::{Failure, Request, TrackerEvent};
+use crate::recent_bytes::RecentBytes;
 
 /// Decides which peer is asked first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +59,10 @@ pub struct RequestTracker<S> {
     quota: ProbeQuota,
     window: SourceWindow,
     download_limit: DownloadLimit,
+    /// Of all responses, with the unverified bytes.
+    total_bytes: usize,
+    recent_bytes: RecentBytes,
+    next_trial_time: Timestamp,
     probe_count: u64,
     /// The request of the running turn, and when the next turn may start.
     turn: (Option<RequestId>, Timestamp),
@@ -76,6 +81,9 @@ impl<S> RequestTracker<S> {
             quota: ProbeQuota::default(),
             window: SourceWindow::new(options.max_request_count),
             download_limit: DownloadLimit::new(options.download_mbit_s),
+            total_bytes: 0,
+            recent_bytes: RecentBytes::default(),
+            next_trial_time: Timestamp::ZERO,
             probe_count: 0,
             turn: (None, Timestamp::ZERO),
             random: SeedableRng::seed_from_u64(options.seed),
@@ -136,6 +144,12 @@ impl<S> RequestTracker<S> {
         self.peers.get(&peer).is_some_and(is_usable)
     }
 
+    /// Returns whether `peer` has no backoff, and is proven or has no open request.
+    pub fn is_available(&self, peer: PeerId, now: Timestamp) -> bool {
+        self.get_ready_time(peer) <= now
+            && (self.is_proven(peer) || self.find_request(|it| it.peer == peer).is_none())
+    }
+
     /// Returns the time from which `peer` may get its next request.
     pub fn get_ready_time(&self, peer: PeerId) -> Timestamp {
         self.peers.get(&peer).map_or(Timestamp::ZERO, Peer::get_ready_time)
@@ -156,6 +170,10 @@ impl<S> RequestTracker<S> {
     pub fn iter_in_flight(&mut self) -> impl Iterator<Item = (PeerId, &mut S)> {
         let requests = self.requests.values_mut().filter(|request| request.is_in_flight());
         requests.map(|request| (request.peer, &mut request.subject))
+    }
+
+    pub fn iter_subjects(&self) -> impl Iterator<Item = &S> {
+        self.requests.values().map(|request| &request.subject)
     }
 
     /// Returns the time from which no open request that `is_relevant` is expected to end soon.
@@ -205,7 +223,7 @@ impl<S> RequestTracker<S> {
             request.send_time = now;
             request.first_progress_time = request.first_progress_time.and(Some(now));
         }
-        (self.quota, self.turn) = Default::default();
+        (self.quota, self.turn, self.next_trial_time, self.recent_bytes) = Default::default();
         self.invalidate_offers();
     }
 
@@ -245,11 +263,13 @@ impl<S> RequestTracker<S> {
         let (peer, new_bytes) =
             (request.peer, received_bytes.saturating_sub(request.received_bytes));
         request.received_bytes += new_bytes;
+        self.total_bytes += new_bytes;
+        self.recent_bytes.add_bytes(new_bytes, now);
         let requests = self.requests.iter_mut();
         for (other_id, other) in requests.filter(|(_, it)| it.peer == peer && it.is_in_flight()) {
             other.peer_bytes += new_bytes;
             if *other_id >= id && new_bytes > 0 {
-                if other.progress_bytes == 0 && other.rival_rate.is_some() {
+                if other.progress_bytes == 0 && (other.trial.is_some() || other.is_early_copy) {
                     self.deadline = Some(Timestamp::ZERO);
                 }
                 other.progress_bytes += new_bytes;
@@ -270,7 +290,7 @@ impl<S> RequestTracker<S> {
         self.end_turn(id, self.requests.get(&id)?.send_time, now);
         let request = self.requests.get_mut(&id)?;
         request.latency = Some(now.saturating_sub(request.send_time));
-        (request.reserved_bytes, request.rival_rate) = (held_bytes, None);
+        (request.reserved_bytes, request.trial) = (held_bytes, None);
         self.window.record_response(received_bytes, now);
         self.deadline = Some(Timestamp::ZERO);
         Some(&request.subject)
@@ -346,7 +366,7 @@ impl<S> RequestTracker<S> {
 
     /// A request that has had its time shows an upper bound of its peer's rate. A silent one has failed.
     fn cancel_request(&mut self, id: RequestId, now: Timestamp) {
-        let Some(request) = self.requests.get(&id) else { return };
+        let Some(request) = self.requests.get(&id).filter(|it| it.is_in_flight()) else { return };
         let is_late = now >= request.send_time + self.options.min_delay;
         let cost = if request.is_receiving() { 1.0 } else { SILENT_PROBE_COST };
         let cost = if is_late { cost } else { 0.0 };

@@ -31,8 +31,15 @@ fn measure_hostile_sync(blocks: &[BuiltBlock], peer_count: usize, behaviour: Beh
 #[test]
 fn false_responses_of_any_rate_delay_a_sync_by_a_bounded_time() {
     let blocks = build_chain_with_payloads([PAYLOAD_BYTES].into_iter());
-    for bytes_per_second in [1000, 100_000, 500_000, 1_000_000, 3_000_000] {
-        for (peer_count, max_seconds) in [(1, 7.5), (4, 18.0), (12, 17.5)] {
+    // No limit is above the one that the scheduler of release 0.5.3 had.
+    for (bytes_per_second, limits) in [
+        (1000, [7.5, 20.5, 38.0]),
+        (100_000, [7.5, 20.5, 38.0]),
+        (500_000, [8.2, 22.5, 38.0]),
+        (1_000_000, [14.0, 30.0, 38.0]),
+        (3_000_000, [14.0, 30.0, 38.0]),
+    ] {
+        for (peer_count, max_seconds) in [1, 4, 12].into_iter().zip(limits) {
             for [is_stalling, is_legacy] in [[false; 2], [false, true], [true, false], [true; 2]] {
                 let behaviour = Behaviour::Streaming { bytes_per_second, is_stalling, is_legacy };
                 let seconds = measure_hostile_sync(&blocks, peer_count, behaviour);

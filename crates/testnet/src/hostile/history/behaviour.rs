@@ -1,4 +1,5 @@
-//! The ways in which a hostile history peer misbehaves. One that forges chunks also sends their records.
+//! The ways in which a hostile history peer misbehaves. One that forges chunks also sends their records
+//! and blocks.
 
 use cassowary_history::backfill::ItemKind;
 
@@ -35,7 +36,7 @@ pub enum Behaviour {
     ForgedCheckpoint,
     /// Responses that are longer than the request allows.
     Oversized,
-    /// Claims that every item is larger than the request allows.
+    /// Poses as a peer of release 0.5.3, and claims that every item is larger than the request allows.
     FalseSize,
     /// Chunks whose few bytes decode to blocks full of maximal bitfields.
     HighlyCompressed,
@@ -60,7 +61,7 @@ impl Behaviour {
             | Self::OmitMiddleBlock
             | Self::OmitLastBlock
             | Self::EmptyRange
-            | Self::HighlyCompressed => matches!(kind, ItemKind::Records | ItemKind::Chunk),
+            | Self::HighlyCompressed => matches!(kind, ItemKind::Records | ItemKind::Blocks),
             Self::InventedCommittee | Self::OrphanedUpdate | Self::NonBestUpdate => {
                 kind == ItemKind::Period
             }

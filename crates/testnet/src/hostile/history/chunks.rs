@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cassowary_history::{ChunkContents, ChunkRequest, PeriodRecord};
+use cassowary_history::{ChunkContents, ChunkRequest, PeriodRecord, SlotSet};
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::{MAX_VALIDATOR_COUNT, SLOTS_PER_CHUNK, SLOTS_PER_EPOCH};
 use cassowary_types::{
-    BeaconBlockHeader, BitList, Decode, Period, Root, SecretKey, TreeHash, VariableList,
+    BeaconBlockHeader, BitList, Decode, Encode, Period, Root, SecretKey, TreeHash, VariableList,
 };
 
 use super::Behaviour;
@@ -24,6 +24,19 @@ pub(super) struct ChunkForger {
     fake_headers: BTreeMap<u64, BeaconBlockHeader>,
     /// The sync committee's keys of the period used last.
     seat_keys: Option<(Period, Vec<SecretKey>)>,
+}
+
+/// Returns a response to a request for all blocks of `chunk`, which claims to have `row_count` of them.
+pub(super) fn encode_rows(chunk: ChunkContents, row_count: usize) -> Option<Vec<u8>> {
+    let chunk = ChunkContents { branch: None, checkpoint_field_roots: Vec::new(), ..chunk };
+    let header_bytes = chunk.preceding_header.map_or(0, |header| header.ssz_bytes_len());
+    let layout_bytes =
+        1 + size_of::<SlotSet>() + header_bytes + chunk.blocks.len() * size_of::<Root>();
+    let count = match row_count {
+        ..0x80 => vec![row_count as u8],
+        _ => vec![row_count as u8 | 0x80, (row_count >> 7) as u8],
+    };
+    Some([&count, chunk.encode().ok()?.get(layout_bytes..)?].concat())
 }
 
 impl ChunkForger {

@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use cassowary_history::announcement::Announcement;
 use cassowary_history::backfill::{Inventory, ItemKind};
 use cassowary_history::checkpoint::encode_checkpoint_piece;
 use cassowary_history::messages::{
-    CheckpointHeader, CheckpointStatus, HistoryQuery, HistoryRequest, RecordAvailability,
+    CheckpointHeader, CheckpointStatus, HistoryQuery, HistoryRequest, RESPONSE_OVERHEAD_BYTES,
     encode_size_notice,
 };
-use cassowary_history::{PayloadRequest, PayloadResponse, RecordContents};
-use cassowary_protocol::history::build_availability;
+use cassowary_history::{
+    ChunkContents, ChunkRequest, PayloadRequest, PayloadResponse, RecordContents,
+};
+use cassowary_protocol::history::build_announcement;
 use cassowary_state::Anchor;
 use cassowary_storage::{HistoryError, HistoryReader};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
@@ -23,7 +26,7 @@ use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::Behaviour;
-use super::chunks::ChunkForger;
+use super::chunks::{ChunkForger, encode_rows};
 use super::keys::Keys;
 use super::periods::forge_period;
 
@@ -91,20 +94,15 @@ impl Forger {
     }
 
     /// Returns the claims of this peer. It also claims to be downloading, to be polled often.
-    pub fn build_availability(&self) -> RecordAvailability {
-        let mut claims = build_availability(&self.reader.get_coverage(), &Inventory::default());
-        let availability = &mut claims.availability;
-        availability.is_downloading = true;
-        let is_announced = |kind| self.options.behaviour.is_announced(kind);
-        if !is_announced(ItemKind::Records) {
-            (availability.chunks, claims.records) = Default::default();
+    pub fn build_announcement(&self) -> Announcement {
+        let mut claims = build_announcement(&self.reader.get_coverage(), &Inventory::default());
+        claims.is_downloading = true;
+        for (kind, stored) in ItemKind::HISTORY.into_iter().zip(&mut claims.stored) {
+            if !self.options.behaviour.is_announced(kind) {
+                *stored = Default::default();
+            }
         }
-        if !is_announced(ItemKind::Period) {
-            (availability.periods, availability.recent_periods) = Default::default();
-        }
-        if !is_announced(ItemKind::Payloads) {
-            availability.payload_ranges.clear();
-        }
+        claims.recent_periods.retain(|_| self.options.behaviour.is_announced(ItemKind::Period));
         claims
     }
 
@@ -115,7 +113,14 @@ impl Forger {
         else {
             return Reply::Refused(Refusal::Unavailable);
         };
-        let Some(correct) = self.read_correct_response(&request.query) else {
+        let max_bytes = request.max_response_bytes as usize;
+        // Only the size notices of 0.5.3 peers raise a request's limit.
+        if self.options.behaviour == Behaviour::FalseSize
+            && request.query.is_refused_by_legacy_peers()
+        {
+            return Reply::Refused(Refusal::InvalidRequest);
+        }
+        let Some(correct) = self.read_correct_response(&request.query, max_bytes) else {
             return Reply::Refused(Refusal::Unavailable);
         };
         if let HistoryQuery::Availability(_)
@@ -124,7 +129,6 @@ impl Forger {
         {
             return Reply::Correct(correct);
         }
-        let max_bytes = request.max_response_bytes as usize;
         let encode_response =
             |item| request.query.encode_response(item, usize::MAX).unwrap_or_default();
         let (item, correct) = (correct.clone(), encode_response(correct));
@@ -154,7 +158,8 @@ impl Forger {
     }
 
     /// For a checkpoint other than its own, the peer claims to have it and sends its own.
-    fn read_correct_response(&self, query: &HistoryQuery) -> Option<Bytes> {
+    fn read_correct_response(&self, query: &HistoryQuery, max_bytes: usize) -> Option<Bytes> {
+        let content_bytes = max_bytes.saturating_sub(RESPONSE_OVERHEAD_BYTES);
         let behaviour = self.options.behaviour;
         let has_checkpoint = |checkpoint| {
             behaviour == Behaviour::ForgedCheckpoint
@@ -163,13 +168,22 @@ impl Forger {
         };
         match query {
             HistoryQuery::Availability(_) => {
-                Some(self.build_availability().availability.as_ssz_bytes().into())
+                Some(self.build_announcement().to_availability().as_ssz_bytes().into())
             }
-            HistoryQuery::Inventory(_) => Some(self.build_availability().as_ssz_bytes().into()),
+            HistoryQuery::Inventory(_) => {
+                Some(self.build_announcement().encode_changes(None).0.into())
+            }
             HistoryQuery::Records(request) => self.reader.read_records_response(*request).ok(),
             HistoryQuery::Chunk(request) => self.reader.read_chunk_response(*request).ok(),
             HistoryQuery::Period(request) => self.reader.read_period_response(*request).ok(),
-            HistoryQuery::Payloads(request) => self.reader.read_payload_response(request).ok(),
+            HistoryQuery::Blocks(request) => {
+                self.reader.read_blocks_response(*request, content_bytes).ok()
+            }
+            HistoryQuery::Payloads(request) => {
+                self.reader.read_payload_list(request, content_bytes).ok()
+            }
+            HistoryQuery::PayloadPiece(request) => self.reader.read_payload_piece(*request).ok(),
+            HistoryQuery::WholePayloads(request) => self.reader.read_payload_response(request).ok(),
             HistoryQuery::CheckpointStatus(request) => has_checkpoint(request.checkpoint)
                 .then(|| CheckpointStatus::Ready.as_ssz_bytes().into()),
             HistoryQuery::CheckpointPiece(request) => {
@@ -185,19 +199,25 @@ impl Forger {
         match query {
             _ if behaviour == Behaviour::FlippedByte => Some(self.flip_byte(correct.to_vec())),
             HistoryQuery::Chunk(request) | HistoryQuery::Records(request) => {
-                // Fake history merges into the real one at the newest chunk, if there are several.
-                let newest_index = self.anchor.block.message.slot / SLOTS_PER_CHUNK;
-                let is_real =
-                    behaviour == Behaviour::FakeHistory && request.index >= newest_index.max(1);
-                let chunk = (!is_real)
-                    .then(|| self.chunks.forge_chunk(behaviour, *request, &self.keys))??;
+                let chunk = self.forge_chunk(*request)?;
                 match query {
                     HistoryQuery::Chunk(_) => chunk.encode().ok(),
                     _ => Some(RecordContents::from_chunk(chunk).encode_records()),
                 }
             }
+            HistoryQuery::Blocks(request) => {
+                let commitments = self.reader.get_block_commitments(request.start_slot).ok()?;
+                let chunk = self.forge_chunk(commitments.get_request())?;
+                let rows = encode_rows(chunk, commitments.get_block_slots().len())?;
+                let is_whole = request.get_slots() == commitments.get_request().get_slots();
+                // A longer response would be refused before its verification.
+                let fits = is_whole && rows.len() <= correct.len() + RESPONSE_OVERHEAD_BYTES;
+                Some(if fits { rows } else { self.flip_byte(correct.to_vec()) })
+            }
             HistoryQuery::Period(_) => forge_period(behaviour, correct, &self.keys),
-            HistoryQuery::Payloads(request) if behaviour == Behaviour::PayloadForEmptyBlock => {
+            HistoryQuery::Payloads(request) | HistoryQuery::WholePayloads(request)
+                if behaviour == Behaviour::PayloadForEmptyBlock =>
+            {
                 let mut envelopes = PayloadResponse::from_ssz_bytes(correct).ok()?;
                 envelopes.push(self.sign_excluded_payload(request)?);
                 envelopes.sort_by_key(|envelope| envelope.message.payload.slot);
@@ -220,6 +240,14 @@ impl Forger {
         }
     }
 
+    /// Fake history merges into the real one at the newest chunk, if there are several.
+    fn forge_chunk(&mut self, request: ChunkRequest) -> Option<ChunkContents> {
+        let newest_index = self.anchor.block.message.slot / SLOTS_PER_CHUNK;
+        let behaviour = self.options.behaviour;
+        let is_real = behaviour == Behaviour::FakeHistory && request.index >= newest_index.max(1);
+        (!is_real).then(|| self.chunks.forge_chunk(behaviour, request, &self.keys))?
+    }
+
     /// Returns a builder-signed payload for a block in the request's chunk that stayed empty.
     /// History does not keep the transactions of such a block, so the payload has none. It matches
     /// the bid where the real one had none either.
@@ -227,7 +255,7 @@ impl Forger {
         &self,
         request: &PayloadRequest,
     ) -> Option<SignedExecutionPayloadEnvelope> {
-        let slots = ItemKind::Chunk.get_item_at(*request.slots.first()?).get_slots();
+        let slots = ItemKind::Blocks.get_item_at(*request.slots.first()?).get_slots();
         let is_excluded = |slot: &u64| {
             *slot > 0 && matches!(self.reader.get_payload(*slot), Err(HistoryError::NotFound(_)))
         };

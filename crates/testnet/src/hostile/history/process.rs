@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use cassowary_history::ChunkRequest;
-use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
+use cassowary_history::download::MAX_PIECE_RESPONSE_BYTES;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_network::{
     CoreConfig, Network, NetworkChannels, NetworkCore, NetworkOptions, PeerAddress,
@@ -131,7 +131,7 @@ async fn serve_requests(
     let mut recorder = AttackRecorder::new(options, identity);
     history.commands.send(NetworkCommand::AdvertiseShare(options.share)).await?;
     history.commands.send(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete)).await?;
-    let chunk_count = forger.build_availability().availability.anchor_slot / SLOTS_PER_CHUNK;
+    let chunk_count = forger.build_announcement().anchor_slot / SLOTS_PER_CHUNK;
     let (mut peers, mut deceived_peers) = (BTreeSet::new(), BTreeSet::new());
     // Every node sends a request when it connects, and no hostile history peer does. A flood of
     // those would use up the upload of a trickling one before a node gets its availability.
@@ -203,13 +203,13 @@ async fn serve_requests(
 fn build_chunk_request(peer: PeerId, id: u64, chunk_count: u64) -> NetworkCommand {
     let (index, slot_count) = (id % chunk_count.max(1), SLOTS_PER_CHUNK as u16);
     let query = HistoryQuery::Chunk(ChunkRequest { index, slot_count, has_branch: false });
-    let request = HistoryRequest { max_response_bytes: DEFAULT_RESPONSE_BYTES as u32, query };
+    let request = HistoryRequest { max_response_bytes: MAX_PIECE_RESPONSE_BYTES as u32, query };
     NetworkCommand::Request(OutboundRequest {
         id: RequestId(id),
         peer,
         service: Service::History,
         body: request.as_ssz_bytes().into(),
-        max_response_bytes: DEFAULT_RESPONSE_BYTES,
+        max_response_bytes: MAX_PIECE_RESPONSE_BYTES,
         timeout: UNREAD_REQUEST_TIMEOUT,
     })
 }

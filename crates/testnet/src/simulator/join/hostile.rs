@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use cassowary_history::backfill::limits::DEFAULT_RESPONSE_BYTES;
+use cassowary_history::download::MAX_PIECE_RESPONSE_BYTES;
 use cassowary_history::messages::{Availability, Bitmap, HistoryQuery};
 use cassowary_types::p2p::*;
 use cassowary_types::{Encode, Timestamp};
@@ -79,7 +79,7 @@ impl HostilePeer {
                     peer: *peer,
                     service: Service::History,
                     body: query.as_ssz_bytes().into(),
-                    max_response_bytes: DEFAULT_RESPONSE_BYTES,
+                    max_response_bytes: MAX_PIECE_RESPONSE_BYTES,
                     timeout: UNREAD_REQUEST_TIMEOUT,
                 }));
             }

@@ -228,23 +228,13 @@ mod tests {
         );
     }
 
-    /// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-    mod known_issues {
-        use super::*;
-
-        /// Expected failure: `journal/bugs/F258-probes-share-a-slow-downlink.md`.
-        #[test]
-        #[should_panic(expected = "F258: a join beside 32 holders is slow")]
-        fn many_holders_do_not_delay_a_join_on_a_slow_downlink() {
-            for holder_count in [3, 32] {
-                let report = run_join(&format!(
-                    "--joiners 1 --holders {holder_count} --joiner-up-mbit 1 --chunks 6"
-                ));
-                assert!(
-                    report.verified_s.max <= 2.0 * report.bound_s,
-                    "F258: a join beside {holder_count} holders is slow: {report}"
-                );
-            }
+    #[test]
+    fn many_holders_do_not_delay_a_join_on_a_slow_downlink() {
+        for holder_count in [3, 32] {
+            let report = run_join(&format!(
+                "--joiners 1 --holders {holder_count} --joiner-up-mbit 1 --chunks 6"
+            ));
+            assert!(report.verified_s.max <= 2.0 * report.bound_s, "{holder_count}: {report}");
         }
     }
 }

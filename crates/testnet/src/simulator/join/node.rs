@@ -1,4 +1,4 @@
-//! One node's backfill scheduler, upload queue and announcer, with chunks that have only a size.
+//! One node's download, upload queue and announcer, with chunks that have only a size.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -7,12 +7,13 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use cassowary_history::ChunkRequest;
 use cassowary_history::backfill::limits::{
-    DEFAULT_RESPONSE_BYTES, MAX_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL,
+    MAX_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL, REQUEST_TIMEOUT,
 };
 use cassowary_history::backfill::{
-    Action, Announcer, Claims, Failure, Inventory, Item, ItemKind, Scheduler, SchedulerOptions,
-    Ticket, UploadClass, UploadQueue, UploadRequest,
+    Action, Announcer, Claims, DownloadOptions, Inventory, Item, ItemDownload, ItemKind,
+    UploadClass, UploadQueue, UploadRequest,
 };
+use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES, Urgency};
 use cassowary_history::messages::{Availability, Bitmap, HistoryQuery, MAX_AVAILABILITY_BYTES};
 use cassowary_network::{ChannelId, CoreConfig, NetworkCore};
 use cassowary_types::p2p::*;
@@ -52,13 +53,13 @@ pub struct SwarmNode {
     hostile: Option<HostilePeer>,
     history: History,
     held: Inventory,
-    scheduler: Scheduler,
+    download: ItemDownload,
     upload_queue: UploadQueue<Item>,
     announcer: Announcer,
     /// `None` is an availability request.
-    requests: BTreeMap<RequestId, Option<(Ticket, Item)>>,
+    requests: BTreeMap<RequestId, Option<Item>>,
     request_count: u64,
-    unstored: VecDeque<(Timestamp, Ticket, Item)>,
+    unstored: VecDeque<(Timestamp, RequestId, Item)>,
     commands: Vec<NetworkCommand>,
     deadline: Timestamp,
 }
@@ -90,7 +91,11 @@ impl SwarmNode {
             hostile: None,
             history,
             held: Inventory::default(),
-            scheduler: Scheduler::new(SchedulerOptions { seed, ..SchedulerOptions::default() }),
+            download: ItemDownload::new(
+                DownloadOptions { seed, ..DownloadOptions::default() },
+                Urgency::Bulk,
+                RequestId(1 << 40),
+            ),
             upload_queue: UploadQueue::default(),
             announcer: Announcer::default(),
             requests: BTreeMap::new(),
@@ -136,14 +141,14 @@ impl SwarmNode {
             commands: vec![NetworkCommand::AdvertiseHistory(HistoryCoverage::Partial)],
             ..Self::new(history, seed)
         };
-        self.scheduler.set_missing(missing);
+        self.download.set_missing(missing, &Inventory::default(), now);
     }
 
     fn handle_event(&mut self, event: NetworkEvent, now: Timestamp) -> Result<()> {
         match event {
-            NetworkEvent::PeerConnected(peer) => self.scheduler.add_peer(peer, now),
+            NetworkEvent::PeerConnected(peer) => self.download.add_peer(peer, now),
             NetworkEvent::PeerDisconnected(peer) => {
-                self.scheduler.remove_peer(peer);
+                self.download.remove_peer(peer, now);
                 self.upload_queue.remove_peer(peer);
                 self.announcer.remove_peer(peer);
             }
@@ -151,7 +156,7 @@ impl SwarmNode {
                 let query: HistoryQuery = decode_message(&body)?;
                 match query.get_item() {
                     Some(item) => {
-                        let (class, max_bytes) = (UploadClass::Backfill, DEFAULT_RESPONSE_BYTES);
+                        let (class, max_bytes) = (UploadClass::Backfill, MAX_PIECE_RESPONSE_BYTES);
                         let request = UploadRequest { id, peer, class, max_bytes, account };
                         self.upload_queue.push(request, item, now);
                     }
@@ -160,13 +165,13 @@ impl SwarmNode {
             }
             NetworkEvent::Response { id, peer, result } => {
                 match (self.requests.remove(&id), result) {
-                    (Some(Some((ticket, item))), Ok(body)) => {
-                        self.scheduler.handle_response(ticket, body.len(), now);
+                    (Some(Some(item)), Ok(body)) => {
+                        self.download.tracker.handle_response(id, [body.len(); 2], now);
                         self.download_times.push(now);
                         if body.len() == self.history.chunk_bytes {
-                            self.unstored.push_back((now + STORE_TIME, ticket, item));
+                            self.unstored.push_back((now + STORE_TIME, id, item));
                         } else {
-                            self.scheduler.handle_invalid(ticket);
+                            self.download.handle_failure(id, Failure::Invalid, now);
                             let (offense, reason) = (Offense::InvalidData, "forged".into());
                             self.commands.push(NetworkCommand::ReportPeer {
                                 peer,
@@ -175,15 +180,15 @@ impl SwarmNode {
                             });
                         }
                     }
-                    (Some(Some((ticket, _))), Err(error)) => {
-                        self.scheduler.handle_failure(ticket, Failure::from(error), now)
+                    (Some(Some(_)), Err(error)) => {
+                        self.download.handle_failure(id, Failure::from(error), now)
                     }
                     (Some(None), Ok(body)) => {
                         let claims = self.list_claims(decode_message(&body)?);
-                        self.scheduler.handle_announcement(peer, claims, now);
+                        self.download.handle_announcement(peer, claims, now);
                     }
                     (Some(None), Err(_)) => {
-                        self.scheduler.finish_poll(peer, now + POLL_RETRY_INTERVAL)
+                        self.download.finish_poll(peer, now + POLL_RETRY_INTERVAL)
                     }
                     (None, _) => {}
                 }
@@ -193,10 +198,12 @@ impl SwarmNode {
             }
             NetworkEvent::LinkLoad(load) => {
                 self.upload_queue.handle_link_load(load);
-                self.scheduler.handle_link_load(load, now);
+                self.download.tracker.handle_link_load(load, now);
+            }
+            NetworkEvent::ResponseProgress { id, received_bytes } => {
+                self.download.tracker.handle_progress(id, received_bytes, now);
             }
             NetworkEvent::Gossip { .. }
-            | NetworkEvent::ResponseProgress { .. }
             | NetworkEvent::PeerShare { .. }
             | NetworkEvent::SignedRules(_) => {}
         }
@@ -214,32 +221,36 @@ impl SwarmNode {
     }
 
     fn poll_downloads(&mut self, now: Timestamp) {
-        while let Some((_, ticket, item)) = self.unstored.pop_front_if(|(time, ..)| *time <= now) {
-            self.scheduler.handle_stored(ticket, now);
+        while let Some((_, id, item)) = self.unstored.pop_front_if(|(time, ..)| *time <= now) {
+            self.download.handle_verified(id, true, now);
             self.held.insert(item);
             self.announcer.record_change();
-            if self.scheduler.get_missing().is_empty() && self.completion_time.is_none() {
+            if self.download.get_missing().is_empty() && self.completion_time.is_none() {
                 self.completion_time = Some(now);
                 self.commands.push(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete));
             }
         }
-        for action in self.scheduler.poll_actions(now) {
-            let (peer, query, max_response_bytes, timeout, purpose) = match action {
+        for action in self.download.poll_actions(now) {
+            let (id, peer, query, max_response_bytes, timeout, purpose) = match action {
                 Action::Poll { peer } => {
-                    let timeout = MAX_ANNOUNCEMENT_INTERVAL * 2;
-                    (peer, HistoryQuery::Availability(true), MAX_AVAILABILITY_BYTES, timeout, None)
+                    self.request_count += 1;
+                    let (id, query) =
+                        (RequestId(self.request_count), HistoryQuery::Availability(true));
+                    (id, peer, query, MAX_AVAILABILITY_BYTES, MAX_ANNOUNCEMENT_INTERVAL * 2, None)
                 }
-                Action::Request { ticket, peer, item, max_bytes, timeout } => {
-                    (peer, build_chunk_query(item.index), max_bytes, timeout, Some((ticket, item)))
+                Action::Request { id, peer, piece, max_bytes, .. } => {
+                    let query = build_chunk_query(piece.item.index);
+                    (id, peer, query, max_bytes, REQUEST_TIMEOUT, Some(piece.item))
                 }
                 action => {
-                    self.commands.extend(action.to_peer_command());
+                    if let Action::Cancel(id) = action {
+                        self.requests.remove(&id);
+                    }
+                    self.commands.extend(action.to_command());
                     continue;
                 }
             };
-            self.request_count += 1;
-            let (id, service, body) =
-                (RequestId(self.request_count), Service::History, query.as_ssz_bytes().into());
+            let (service, body) = (Service::History, query.as_ssz_bytes().into());
             self.requests.insert(id, purpose);
             let request = OutboundRequest { id, peer, service, body, max_response_bytes, timeout };
             self.commands.push(NetworkCommand::Request(request));
@@ -247,7 +258,7 @@ impl SwarmNode {
     }
 
     fn poll_uploads(&mut self, now: Timestamp) {
-        let is_downloading = !self.scheduler.get_missing().is_empty();
+        let is_downloading = !self.download.get_missing().is_empty();
         let mut send_response =
             |id, result| self.commands.push(NetworkCommand::Respond { id, result });
         while let Some((id, item)) = self.upload_queue.pop(now) {
@@ -313,7 +324,7 @@ impl Workload for SwarmNode {
             self.poll_downloads(now);
             self.poll_uploads(now);
             let deadlines = [
-                self.scheduler.get_deadline(),
+                self.download.get_deadline(),
                 self.upload_queue.get_deadline(),
                 self.announcer.get_deadline(),
                 self.unstored.front().map(|(time, ..)| *time),
