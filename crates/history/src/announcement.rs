@@ -101,6 +101,12 @@ impl Announcement {
         ItemKind::HISTORY.iter().zip(&self.stored).find(|it| *it.0 == kind).map(|it| it.1)
     }
 
+    pub fn has_all_records(&self) -> bool {
+        let end = ItemKind::Records.get_item_at(self.anchor_slot).index.saturating_add(1);
+        self.get_stored(ItemKind::Records)
+            .is_some_and(|set| set.iter_ranges().next() == Some(0..end))
+    }
+
     fn iter_sets(&mut self) -> impl Iterator<Item = &mut RangeSet> {
         self.stored.iter_mut().chain(&mut self.uploaded)
     }

@@ -370,7 +370,7 @@ impl Backfill {
 
         let advertised = if !missing.urgent[ItemKind::Records].is_empty() {
             HistoryCoverage::Partial
-        } else if coverage.has_all_chunks() {
+        } else if self.announcement.has_all_records() {
             HistoryCoverage::Complete
         } else {
             HistoryCoverage::Recent

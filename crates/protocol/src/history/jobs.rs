@@ -54,7 +54,7 @@ pub(super) enum Read {
 }
 
 pub(super) enum Task {
-    Verify(PieceResponse),
+    Verify(Box<PieceResponse>),
     Write { items: Vec<(RequestId, VerifiedItem)>, finalized: Option<Anchor> },
     Read { id: InboundId, read: Read },
     Replay { checkpoint: Checkpoint, base: ReplayBase },

@@ -152,7 +152,7 @@ impl PieceRequest {
             _ => None,
         };
         if tracker.handle_response(self.id, [bytes.len(), held_bytes], now).is_some() {
-            outbox.start_job(Task::Verify(PieceResponse { request: self, bytes, header }));
+            outbox.start_job(Task::Verify(PieceResponse { request: self, bytes, header }.into()));
         }
         Ok(())
     }
