@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cassowary_protocol::ChainSnapshot;
+use cassowary_protocol::history::{ReadData, ReadItem, ReadKind};
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader, PayloadReader, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    PayloadStatus, Root, SignedBeaconBlock, SignedBeaconBlockHeader,
-    SignedExecutionPayloadEnvelope, Slot, TreeHash,
+    BeaconBlockHeader, ExecutionPayloadBid, PayloadStatus, Root, SignedBeaconBlock,
+    SignedBeaconBlockHeader, SignedExecutionPayloadEnvelope, Slot, TreeHash,
 };
 
 use crate::BlockId;
@@ -36,11 +38,39 @@ impl BlockLocation {
 pub(crate) struct BlockReader<'a> {
     server: &'a Server,
     snapshot: Option<Arc<ChainSnapshot>>,
+    /// The finalized block or payload of this slot, which the stores lack.
+    fetched: Option<(Slot, ReadData)>,
 }
 
 impl<'a> BlockReader<'a> {
     pub fn new(server: &'a Server) -> Self {
-        Self { server, snapshot: server.find_snapshot() }
+        Self { server, snapshot: server.find_snapshot(), fetched: None }
+    }
+
+    pub fn with_fetched(self, fetched: Option<(Slot, ReadData)>) -> Self {
+        Self { fetched, ..self }
+    }
+
+    fn find_fetched(&self, location: BlockLocation) -> Option<&ReadData> {
+        let fetched = self.fetched.as_ref().filter(|_| location.is_finalized);
+        fetched.filter(|(slot, _)| *slot == location.slot).map(|(_, data)| data)
+    }
+
+    /// Returns the SSZ of the envelope, if that was fetched. The finalized chain then includes it.
+    pub fn find_fetched_envelope(&self, location: BlockLocation) -> Option<Bytes> {
+        match self.find_fetched(location)? {
+            ReadData::Payload(envelope) => Some(envelope.clone()),
+            ReadData::Block(_) => None,
+        }
+    }
+
+    /// Converts the error of a history read of `item`.
+    fn convert_read_error(&self, error: HistoryError, item: ReadItem) -> ApiError {
+        let anchor_header = self.server.history.get_coverage().get_anchor_header();
+        let is_absent = matches!(error, HistoryError::NotYetVerified | HistoryError::NotHeld)
+            && anchor_header.is_some_and(|header| item.slot < header.slot);
+        let error = self.server.convert_slot_error(error, item.slot);
+        if is_absent { ApiError::Absent(item) } else { error }
     }
 
     fn require_snapshot(&self) -> ApiResult<&ChainSnapshot> {
@@ -127,12 +157,14 @@ impl<'a> BlockReader<'a> {
     fn read_history<T>(
         &self,
         location: BlockLocation,
-        read: impl FnOnce(Slot) -> Result<T, HistoryError>,
+        kind: ReadKind,
+        read: impl FnOnce(&HistoryReader, Slot) -> Result<T, HistoryError>,
     ) -> ApiResult<T> {
         if !location.is_finalized {
             return Err(ApiError::NotYetVerified(format!("the block of slot {}", location.slot)));
         }
-        read(location.slot).map_err(|error| self.server.convert_slot_error(error, location.slot))
+        let item = ReadItem { kind, slot: location.slot };
+        read(&self.server.history, item.slot).map_err(|error| self.convert_read_error(error, item))
     }
 
     /// Returns `None` if the chain store lacks the data or has a damaged copy. History may have it.
@@ -147,13 +179,30 @@ impl<'a> BlockReader<'a> {
         }
     }
 
-    pub fn read_block(&self, location: BlockLocation) -> ApiResult<Arc<SignedBeaconBlock>> {
-        match self.read_stored(location, ChainStore::read_block)? {
-            Some(block) => Ok(block),
-            None => {
-                Ok(self.read_history(location, |slot| self.server.history.get_block(slot))?.into())
-            }
+    /// Returns the block if the chain store has it, or if it was fetched.
+    fn find_block(&self, location: BlockLocation) -> ApiResult<Option<Arc<SignedBeaconBlock>>> {
+        match self.find_fetched(location) {
+            Some(ReadData::Block(block)) => Ok(Some(block.clone())),
+            _ => self.read_stored(location, ChainStore::read_block),
         }
+    }
+
+    pub fn read_block(&self, location: BlockLocation) -> ApiResult<Arc<SignedBeaconBlock>> {
+        let read_archived =
+            || self.read_history(location, ReadKind::Block, HistoryReader::get_block);
+        self.find_block(location)?.map_or_else(|| read_archived().map(Arc::new), Ok)
+    }
+
+    /// Returns the unsigned header and the bid, which need only the block's record.
+    pub fn read_outline(
+        &self,
+        location: BlockLocation,
+    ) -> ApiResult<(BeaconBlockHeader, ExecutionPayloadBid)> {
+        if let Some(block) = self.find_block(location)? {
+            return Ok((block.message.compute_header(), *block.message.get_bid()));
+        }
+        let outline = self.read_history(location, ReadKind::Block, HistoryReader::get_outline)?;
+        Ok((outline.header, outline.bid))
     }
 
     /// Also returns whether the finalized chain includes the payload.
@@ -183,9 +232,10 @@ impl<'a> BlockReader<'a> {
         read_archived: fn(&HistoryReader, Slot) -> Result<T, HistoryError>,
     ) -> ApiResult<(T, bool)> {
         let stored = self.read_stored(location, read_stored)?;
-        if stored.is_none() && location.is_finalized && self.server.is_verified(location.slot) {
-            let read = |slot| read_archived(&self.server.history, slot);
-            return Ok((self.read_history(location, read)?, true));
+        let anchor_header = self.server.history.get_coverage().get_anchor_header();
+        let is_archived = anchor_header.is_some_and(|header| location.slot < header.slot);
+        if stored.is_none() && location.is_finalized && is_archived {
+            return Ok((self.read_history(location, ReadKind::Payload, read_archived)?, true));
         }
         match (self.find_final_payload_status(location)?, stored) {
             (Some(PayloadStatus::Empty), _) => Err(ApiError::NotFound(format!(
@@ -207,22 +257,22 @@ impl<'a> BlockReader<'a> {
         if !location.is_finalized {
             return Ok(None);
         }
-        let bid = *self.read_block(location)?.message.get_bid();
+        let (_, bid) = self.read_outline(location)?;
         let child = self
             .locate_canonical_child(location)?
             .filter(|child| self.is_finalized_slot(child.slot));
         let Some(child) = child else { return Ok(None) };
-        Ok(Some(self.read_block(child)?.message.get_bid().get_parent_status(&bid)))
+        Ok(Some(self.read_outline(child)?.1.get_parent_status(&bid)))
     }
 
     pub fn read_header(&self, location: BlockLocation) -> ApiResult<HeaderEntry> {
-        let header = match self.read_stored(location, ChainStore::read_block)? {
+        let header = match self.find_block(location)? {
             Some(block) => SignedBeaconBlockHeader {
                 message: block.message.compute_header(),
                 signature: block.signature,
             },
             None => {
-                self.read_history(location, |slot| self.server.history.get_signed_header(slot))?
+                self.read_history(location, ReadKind::Block, HistoryReader::get_signed_header)?
             }
         };
         let root = header.message.tree_hash_root();
@@ -256,11 +306,16 @@ impl<'a> BlockReader<'a> {
     }
 
     fn locate_archived_child(&self, slot: Slot) -> ApiResult<BlockLocation> {
-        let blocks = self.server.history.get_blocks(slot + 1);
-        let blocks = blocks.map_err(|error| self.server.convert_slot_error(error, slot + 1))?;
-        let successor =
-            blocks.first().ok_or(ApiError::NotYetVerified(format!("slot {}", slot + 1)))?;
-        Ok(BlockLocation::in_history(successor.message.slot))
+        let mut slot = slot + 1;
+        loop {
+            let location = BlockLocation::in_history(slot);
+            match self.read_history(location, ReadKind::Block, HistoryReader::get_block_root) {
+                Err(ApiError::NotFound(_)) => {}
+                result => return result.map(|_| location),
+            }
+            let coverage = self.server.history.get_coverage();
+            slot = coverage.iter_block_slots(slot + 1).next().unwrap_or(slot + 1);
+        }
     }
 
     /// Returns the headers that match both filters, or the head without a filter. The list is empty

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cassowary_fork_choice::BlockWeights;
 use cassowary_network::Network;
 use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
-use cassowary_protocol::history::{HistoryProgress, RootRequest};
+use cassowary_protocol::history::{HistoryProgress, ReadItem, ReadOutcome, RootRequest};
 use cassowary_protocol::operations::OperationRefusal;
 use cassowary_protocol::signer::KeyList;
 use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
@@ -125,6 +125,14 @@ impl NodeEvent {
         [Topic::Bid, Topic::ProposerSlashing, Topic::AttesterSlashing];
 }
 
+/// Asks the history service for a finalized item. Dropping `reply` answers the client with 503.
+#[derive(Debug)]
+pub struct ReadRequest {
+    pub item: ReadItem,
+    pub client_address: std::net::IpAddr,
+    pub reply: oneshot::Sender<ReadOutcome>,
+}
+
 pub struct ApiContext {
     pub config: NetworkConfig,
     pub allowed_origins: Vec<AllowedOrigin>,
@@ -139,6 +147,7 @@ pub struct ApiContext {
     pub requested_slots: mpsc::Sender<Slot>,
     /// Roots that clients trust, and that no verified chunk has yet. The API never waits for space.
     pub requested_roots: mpsc::Sender<RootRequest>,
+    pub reads: mpsc::Sender<ReadRequest>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub history_progress: watch::Receiver<HistoryProgress>,

@@ -77,17 +77,20 @@ async fn wait_for_turn(
     queues.reserve_start(length).await
 }
 
+fn count_buffer_bytes(format: Format) -> usize {
+    // hyper takes a piece before it has written all of the previous one, and JSON needs a copy.
+    PAYLOAD_PIECE_BYTES * if format == Format::Json { 5 } else { 2 }
+}
+
 /// Waits for running downloads to end, or for stalled ones to become overdue.
 async fn charge_buffers(
     account: &Arc<Account>,
     format: Format,
     length: usize,
 ) -> ApiResult<Charge> {
-    // hyper takes a piece before it has written all of the previous one, and JSON needs a copy.
-    let piece_count = if format == Format::Json { 5 } else { 2 };
     let deadline = Instant::now() + 2 * TRANSFER_GRACE_PERIOD;
     loop {
-        match account.charge_download(piece_count * PAYLOAD_PIECE_BYTES, length).await {
+        match account.charge_download(count_buffer_bytes(format), length).await {
             Err(_) if Instant::now() < deadline => sleep(CHARGE_RETRY_INTERVAL).await,
             result => return result,
         }
@@ -116,8 +119,36 @@ pub(crate) async fn stream_envelope(
     let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
     account.renew_deadline();
     drop(start_permit);
-    let guard = Arc::new((buffer_charge, file_permit));
+    Ok(build_response(server, encoder, format, (buffer_charge, file_permit)))
+}
 
+/// Sends the SSZ `envelope` of a finalized payload. The response holds all of it, so it cannot wait for a turn.
+pub(crate) async fn stream_fetched_envelope(
+    server: Arc<Server>,
+    account: &Arc<Account>,
+    envelope: Bytes,
+    format: Format,
+) -> ApiResult<Response> {
+    if format == Format::Ssz {
+        let charge = account.charge_output(envelope.len()).await?;
+        let bytes = attach_guard(envelope, charge);
+        return Ok(Encoded { bytes, format, version: Some(BLOCK_VERSION) }.into_response());
+    }
+    let buffer_bytes = count_buffer_bytes(format).min(5 * envelope.len());
+    let charge = account.charge_output(envelope.len() + buffer_bytes).await?;
+    let reader = PayloadReader::from_bytes(envelope);
+    let json_parts = Some(encode_json_parts(&reader, true)?);
+    Ok(build_response(server, EnvelopeEncoder { reader, json_parts }, format, charge))
+}
+
+/// Keeps `guard` until the last piece is sent.
+fn build_response(
+    server: Arc<Server>,
+    encoder: EnvelopeEncoder,
+    format: Format,
+    guard: impl Send + Sync + 'static,
+) -> Response {
+    let guard = Arc::new(guard);
     let mut response =
         Encoded { bytes: Bytes::new(), format, version: Some(BLOCK_VERSION) }.into_response();
     response.headers_mut().insert(CONTENT_LENGTH, encoder.get_content_length().into());
@@ -128,7 +159,7 @@ pub(crate) async fn stream_envelope(
     });
     *response.body_mut() =
         Body::from_stream(pieces.map_ok(move |piece| attach_guard(piece, Arc::clone(&guard))));
-    Ok(response)
+    response
 }
 
 #[cfg(test)]

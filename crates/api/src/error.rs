@@ -5,6 +5,7 @@ use axum::http::header::RETRY_AFTER;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 
+use cassowary_protocol::history::ReadItem;
 use cassowary_state::StateError;
 use cassowary_storage::{HistoryError, StorageError};
 
@@ -36,6 +37,9 @@ pub(crate) enum ApiError {
     UnsupportedMediaType(&'static str),
     #[error("{0} is not yet verified")]
     NotYetVerified(String),
+    /// For a finalized block or payload that `Server::read_on_demand` can fetch.
+    #[error("slot {} is not yet verified", .0.slot)]
+    Absent(ReadItem),
     /// For data that the node lacks, and that a later block or a reorganization can still bring.
     #[error("{subject} is not yet verified by this node: {cause}")]
     NotHeld { subject: String, cause: &'static str },
@@ -107,9 +111,11 @@ impl ApiError {
             Self::BodyTooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
             Self::TooManyIds(_) => StatusCode::URI_TOO_LONG,
             Self::UnsupportedMediaType(_) => StatusCode::UNSUPPORTED_MEDIA_TYPE,
-            Self::NotYetVerified(_) | Self::NotHeld { .. } | Self::Syncing | Self::Busy(_) => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::NotYetVerified(_)
+            | Self::Absent(_)
+            | Self::NotHeld { .. }
+            | Self::Syncing
+            | Self::Busy(_) => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unhealthy { code, .. } => *code,
             Self::Internal(_) => StatusCode::INTERNAL_SERVER_ERROR,
         }
@@ -122,7 +128,7 @@ impl IntoResponse for ApiError {
             Self::Busy(limit) => {
                 metrics::counter!("cassowary_api_busy_total", "limit" => *limit).increment(1);
             }
-            Self::NotYetVerified(_) => {
+            Self::NotYetVerified(_) | Self::Absent(_) => {
                 metrics::counter!("cassowary_api_not_yet_verified_total").increment(1);
             }
             Self::Internal(cause) => tracing::error!(cause, "API request failed"),

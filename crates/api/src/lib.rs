@@ -21,6 +21,7 @@ mod listener;
 mod memory;
 mod monitor;
 mod negotiation;
+mod on_demand;
 mod parameters;
 mod query;
 mod request_body;
@@ -34,7 +35,7 @@ mod tasks;
 mod upload;
 
 pub use block_id::{BlockId, ParseBlockIdError};
-pub use context::{ApiContext, ChainStatus, ForkChoiceDump, NodeEvent, Query};
+pub use context::{ApiContext, ChainStatus, ForkChoiceDump, NodeEvent, Query, ReadRequest};
 pub use cors::{AllowedOrigin, ParseOriginError};
 pub use event_queue::{EventSender, QueuedEvent, create_event_queue};
 pub use monitor::render_duplicate_metrics;

@@ -38,7 +38,7 @@ use crate::routes::{BidCache, RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
 use crate::subscribers::ClientAddress;
 use crate::tasks::{TaskQueue, run_blocking};
-use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query, StatusReader};
+use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query, ReadRequest, StatusReader};
 
 pub(crate) struct Server {
     pub config: NetworkConfig,
@@ -46,6 +46,7 @@ pub(crate) struct Server {
     pub queries: mpsc::Sender<Query>,
     requested_slots: mpsc::Sender<Slot>,
     requested_roots: mpsc::Sender<RootRequest>,
+    pub reads: mpsc::Sender<ReadRequest>,
     pub chain_store: ChainStore,
     pub history: HistoryReader,
     pub archived_states: ArchivedStates,
@@ -91,6 +92,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         queries: context.queries,
         requested_slots: context.requested_slots,
         requested_roots: context.requested_roots,
+        reads: context.reads,
         chain_store: context.chain_store,
         history: context.history,
         archived_states: ArchivedStates::new(context.state_archive),

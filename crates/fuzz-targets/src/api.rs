@@ -78,6 +78,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         events,
         queries: mpsc::channel(1).0,
         requested_slots: mpsc::channel(1).0,
+        reads: mpsc::channel(1).0,
         requested_roots: mpsc::channel(1).0,
         chain_store: FIXTURE.chain_store.clone(),
         history: FIXTURE.reader.clone(),

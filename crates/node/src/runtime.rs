@@ -139,6 +139,7 @@ fn create_api_context(
         queries,
         requested_slots: history.get_priority_sender(),
         requested_roots: history.get_root_priority_sender(),
+        reads: history.get_read_sender(),
         chain_store: chain_store.clone(),
         history: history_reader.clone(),
         state_archive: None,

@@ -30,6 +30,10 @@ impl PayloadReader {
         Self { length, read_piece: Box::new(read_piece) }
     }
 
+    pub fn from_bytes(envelope: bytes::Bytes) -> Self {
+        Self::new(envelope.len(), move |range| Ok(Some(envelope[range].to_vec())))
+    }
+
     pub fn get_length(&self) -> usize {
         self.length
     }

@@ -78,7 +78,7 @@ pub type BidCache = quick_cache::sync::Cache<Root, BidHashes>;
 fn read_bid_hashes(server: &Server, root: Root) -> ApiResult<BidHashes> {
     server.bid_cache.get_or_insert_with(&root, || {
         let reader = BlockReader::new(server);
-        let bid = *reader.read_block(reader.locate_block(BlockId::Root(root))?)?.message.get_bid();
+        let (_, bid) = reader.read_outline(reader.locate_block(BlockId::Root(root))?)?;
         Ok(BidHashes {
             parent_payload_hash: bid.parent_payload_hash,
             payload_hash: bid.payload_hash,

@@ -134,7 +134,7 @@ pub async fn get_root(State(server): SharedServer, PathText(text): PathText) -> 
     let read_from_header = move |server: &Server| {
         let reader = BlockReader::new(server);
         let location = reader.locate_block(id)?;
-        Ok((reader.read_header(location)?.header.message.state_root, location.is_finalized))
+        Ok((reader.read_outline(location)?.0.state_root, location.is_finalized))
     };
     let (root, is_finalized) = match id {
         BlockId::Root(root) => match find_loaded_state(&*server.require_snapshot()?, id) {

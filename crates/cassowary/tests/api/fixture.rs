@@ -58,6 +58,8 @@ pub struct TestNode {
     pub operations: Operations,
     /// The start-up gate. It applies at the next `publish_head`.
     pub is_synced: bool,
+    /// Closed unless `connect_reads` was called.
+    reads: mpsc::Sender<cassowary_api::ReadRequest>,
     history: HistoryStore,
     status: Arc<ArcSwap<ChainStatus>>,
     network: (Network, NetworkChannels),
@@ -93,6 +95,7 @@ impl TestNode {
             requested_slots: mpsc::channel(1).1,
             requested_roots: mpsc::channel(1).1,
             bids: Vec::new(),
+            reads: mpsc::channel(1).0,
             operations: Operations::default(),
             is_synced,
             history,
@@ -121,6 +124,7 @@ impl TestNode {
             queries: query_sender,
             requested_slots: slot_sender,
             requested_roots: root_sender,
+            reads: self.reads.clone(),
             chain_store: self.chain.get_store().clone(),
             history: self.history.get_reader(),
             state_archive: self.state_archive.clone(),
@@ -209,6 +213,22 @@ impl TestNode {
         let chunk = anchor.verify_chunk(request, response).unwrap();
         self.history.put_chunk(&chunk).unwrap();
         self.history.commit().unwrap();
+    }
+
+    pub fn backfill_records(&mut self, holder: &Self, index: u64) {
+        let anchor = self.history.get_anchor().unwrap().clone();
+        let request = anchor.get_chunk_request(index).unwrap();
+        let response = holder.history.get_reader().read_records_response(request).unwrap();
+        self.history.put_records(&anchor.verify_records(request, response).unwrap()).unwrap();
+        self.history.commit().unwrap();
+    }
+
+    /// Returns the requests for the history service.
+    pub async fn connect_reads(&mut self) -> mpsc::Receiver<cassowary_api::ReadRequest> {
+        let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
+        self.reads = sender;
+        self.restart_server().await;
+        receiver
     }
 
     pub fn import_block(&mut self, block: &Arc<SignedBeaconBlock>) {

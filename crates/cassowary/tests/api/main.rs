@@ -15,6 +15,7 @@ mod ledger;
 mod light_client;
 mod light_client_faults;
 mod load;
+mod on_demand;
 mod publishing;
 mod reorganization;
 mod rewards;

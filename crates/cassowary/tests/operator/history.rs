@@ -1,6 +1,8 @@
 //! `history verify` on the directory of a node that has run, and the state archive.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::{MetadataExt, chown};
+use std::path::PathBuf;
 
 use crate::fixture::Workspace;
 
@@ -75,4 +77,34 @@ async fn import_of_an_export_restores_lost_history() {
     assert!(count_items(&workspace, "copy").await.starts_with("verified: 32 chunks"));
     let import = "history import --data-dir copy files/period-00000.history";
     assert!(workspace.run_to_success(import).await.contains("added 0 chunks with blocks"));
+}
+
+#[tokio::test]
+async fn light_client_reads_every_payload_from_a_joiner_that_keeps_none() {
+    let workspace = Workspace::create_with("--nodes 1 --slot-ms 50 --genesis-delay 0").await;
+    let mut holder = workspace.start_node("node-0", "").await;
+    let status = holder.wait_for_status(|status| status.history.anchor_slot > Some(96)).await;
+    let checkpoint = status.stored_finalized.unwrap();
+    let options = format!(
+        "--peer {} --checkpoint {checkpoint} --history-share 0 --payload-retention 0",
+        holder.address
+    );
+    let mut joiner = workspace.start_node("joiner", &options).await;
+    joiner.wait_for_status(|status| status.history.complete).await;
+
+    let mut payloads = Vec::new();
+    for (node, directory) in [(&holder, "expected"), (&joiner, "actual")] {
+        let (url, root) = (node.client.get_url(), checkpoint.root);
+        let options = format!("--from-slot 1 --to-slot 64 --payload-dir {directory}");
+        workspace
+            .run_to_success(&format!("light-client --api {url} --trusted-root {root} {options}"))
+            .await;
+        let paths = workspace.get_path(directory).read_dir().unwrap().map(|it| it.unwrap().path());
+        let read_file =
+            |path: PathBuf| (path.file_name().unwrap().to_owned(), std::fs::read(path).unwrap());
+        payloads.push(BTreeMap::from_iter(paths.map(read_file)));
+    }
+    assert!(!payloads[0].is_empty() && payloads[0] == payloads[1]);
+    let metrics = String::from_utf8(joiner.client.get_bytes("/metrics").await.unwrap()).unwrap();
+    assert!(metrics.contains(r#"cassowary_history_reads_total{outcome="fetched"}"#));
 }

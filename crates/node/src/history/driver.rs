@@ -1,8 +1,10 @@
 //! The event loop of the history thread.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cassowary_api::ReadRequest;
 use cassowary_network::Channel;
 use cassowary_protocol::history::{
     DownloadOptions, HistoryProgress, HistoryService, JobContext, LocalStake, Output, RootRequest,
@@ -26,6 +28,7 @@ pub(super) struct Channels {
     pub stake: watch::Receiver<Option<LocalStake>>,
     pub prioritized_slots: mpsc::Receiver<Slot>,
     pub prioritized_roots: mpsc::Receiver<RootRequest>,
+    pub reads: mpsc::Receiver<ReadRequest>,
     pub checkpoint_requests: mpsc::Receiver<CheckpointRequest>,
     pub progress: watch::Sender<HistoryProgress>,
     pub failure: watch::Sender<Option<Arc<StorageError>>>,
@@ -66,6 +69,7 @@ async fn run_service(
     let start_time = Instant::now();
     let mut jobs = JoinSet::new();
     let mut checkpoint_reply = None::<tokio::sync::oneshot::Sender<_>>;
+    let mut read_replies = BTreeMap::<_, tokio::sync::oneshot::Sender<_>>::new();
     let mut events = Vec::new();
     loop {
         for output in service.poll_outputs(start_time.elapsed()) {
@@ -81,6 +85,11 @@ async fn run_service(
                         _ = reply.send(result);
                     }
                 }
+            }
+        }
+        for (id, outcome) in service.take_read_outcomes() {
+            if let Some(reply) = read_replies.remove(&id) {
+                _ = reply.send(outcome);
             }
         }
         channels.progress.send_replace(service.get_progress());
@@ -113,6 +122,10 @@ async fn run_service(
             Some(slot) = channels.prioritized_slots.recv() => service.prioritize_slot(slot),
             Some(root) = channels.prioritized_roots.recv() => {
                 service.prioritize_root(root, start_time.elapsed());
+            }
+            Some(ReadRequest { item, client_address, reply }) = channels.reads.recv() => {
+                let id = service.start_read(item, client_address, start_time.elapsed());
+                read_replies.insert(id, reply);
             }
             Some(request) = channels.checkpoint_requests.recv() => {
                 checkpoint_reply = Some(request.reply);

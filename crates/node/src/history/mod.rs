@@ -7,6 +7,7 @@ mod driver;
 
 use std::sync::Arc;
 
+use cassowary_api::ReadRequest;
 use cassowary_network::Channel;
 use cassowary_protocol::history::JobContext;
 pub use cassowary_protocol::history::LocalStake;
@@ -21,6 +22,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 /// Slots that clients asked for and that the service has not read yet. Further ones are dropped.
 const MAX_QUEUED_PRIORITIZED_SLOTS: usize = 256;
 const MAX_QUEUED_PRIORITIZED_ROOTS: usize = 16;
+/// Further reads wait in the API.
+const MAX_QUEUED_READS: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryDriverOptions {
@@ -60,6 +63,7 @@ pub struct HistoryHandle {
     stake: watch::Sender<Option<LocalStake>>,
     prioritized_slots: mpsc::Sender<Slot>,
     prioritized_roots: mpsc::Sender<RootRequest>,
+    reads: mpsc::Sender<ReadRequest>,
     checkpoint_requests: mpsc::Sender<CheckpointRequest>,
     progress: watch::Receiver<HistoryProgress>,
     failure: watch::Receiver<Option<Arc<StorageError>>>,
@@ -78,6 +82,7 @@ impl HistoryHandle {
         let (stake, stake_receiver) = watch::channel(None);
         let (prioritized_slots, slot_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_SLOTS);
         let (prioritized_roots, root_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_ROOTS);
+        let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
         let (checkpoint_requests, request_receiver) = mpsc::channel(1);
         let (progress_sender, progress) = watch::channel(HistoryProgress::default());
         let (failure_sender, failure) = watch::channel(None);
@@ -87,6 +92,7 @@ impl HistoryHandle {
             stake: stake_receiver,
             prioritized_slots: slot_receiver,
             prioritized_roots: root_receiver,
+            reads: read_receiver,
             checkpoint_requests: request_receiver,
             progress: progress_sender,
             failure: failure_sender,
@@ -99,6 +105,7 @@ impl HistoryHandle {
             stake,
             prioritized_slots,
             prioritized_roots,
+            reads,
             checkpoint_requests,
             progress,
             failure,
@@ -156,6 +163,10 @@ impl HistoryHandle {
     /// Like `get_priority_sender`, for the roots of checkpoint blocks whose slots are unknown.
     pub fn get_root_priority_sender(&self) -> mpsc::Sender<RootRequest> {
         self.prioritized_roots.clone()
+    }
+
+    pub fn get_read_sender(&self) -> mpsc::Sender<ReadRequest> {
+        self.reads.clone()
     }
 
     pub fn watch_progress(&self) -> watch::Receiver<HistoryProgress> {

@@ -107,6 +107,14 @@ impl Fetcher {
         }
     }
 
+    /// Lets the holders that have refused `target` be asked again.
+    pub fn forget_refusals(&mut self, target: FetchTarget) {
+        if let Some(fetch) = self.find_fetch(target) {
+            fetch.asked_peers.retain(|peer| !fetch.refusing_peers.contains(peer));
+            fetch.refusing_peers.clear();
+        }
+    }
+
     pub fn cancel(&mut self, target: FetchTarget) {
         self.fetches.retain(|fetch| fetch.target != target);
         self.assemblies.retain(|other| other != target);

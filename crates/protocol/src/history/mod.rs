@@ -17,6 +17,7 @@ mod link;
 mod older_states;
 mod outbox;
 mod progress;
+mod reads;
 mod replay;
 mod root_queue;
 mod scrubber;
@@ -61,6 +62,8 @@ use self::older_states::{MissingSnapshot, SnapshotPlanner};
 pub use self::outbox::Output;
 use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 pub use self::progress::HistoryProgress;
+use self::reads::Reads;
+pub use self::reads::{ReadData, ReadId, ReadItem, ReadKind, ReadOutcome, limits as read_limits};
 use self::replay::ReplayBase;
 use self::scrubber::Scrubber;
 use self::server::Server;
@@ -91,6 +94,7 @@ pub struct HistoryService {
     server: Server,
     scrubber: Scrubber,
     shares: Shares,
+    reads: Reads,
     deadline: Option<Timestamp>,
 }
 
@@ -104,6 +108,7 @@ impl HistoryService {
             server: Server::new(context.snapshots.clone()),
             scrubber: Scrubber::new(options.seed),
             shares: Shares::default(),
+            reads: Reads::default(),
             context,
             options,
             peers: BTreeSet::new(),
@@ -239,6 +244,7 @@ impl HistoryService {
         match event {
             NetworkEvent::PeerConnected(peer) => {
                 self.peers.insert(peer);
+                self.reads.invalidate_candidates();
                 self.backfill.items.add_peer(peer, now);
                 self.download.iter_mut().for_each(|download| download.pieces.add_peer(peer, now));
             }
@@ -247,6 +253,7 @@ impl HistoryService {
                 if self.peers.contains(&peer) {
                     self.holders.set_record(peer, record, is_listening);
                     self.shares.handle_new_holder();
+                    self.reads.invalidate_candidates();
                 }
             }
             // The last requests of a banned peer must leave no record.
@@ -401,6 +408,7 @@ impl HistoryService {
         self.plan_older_snapshot();
         self.poll_checkpoint_download(now);
         self.poll_link_download(now);
+        self.poll_reads(now);
         self.fetcher.poll(self.backfill.get_anchor(), &mut self.outbox, now);
         self.backfill.poll(&mut self.outbox, now);
         let received_bytes = self.backfill.get_progress().downloaded_bytes;
@@ -419,6 +427,7 @@ impl HistoryService {
             self.fetcher.get_deadline(),
             self.backfill.get_deadline(),
             self.server.get_deadline(),
+            self.reads.get_deadline(),
             self.shares.get_deadline(&self.context.reader),
         ];
         self.deadline = deadlines.into_iter().flatten().min();

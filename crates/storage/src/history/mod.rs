@@ -18,6 +18,7 @@ mod period_file;
 mod policy;
 mod proof;
 mod reader;
+mod remote;
 mod retention;
 mod root_index;
 mod roots;
