@@ -84,6 +84,8 @@ pub enum Family {
     Nonce,
     /// Nodes are restored on slow clocks beside a peer that replays the gossip of that time, and floods nonces.
     Replay,
+    /// A client reads blocks and payloads from a joiner without a share, among identities that pose as holders.
+    Reads,
 }
 
 impl Family {

@@ -10,9 +10,10 @@ use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_protocol::{Node, Readiness, WaitReason};
 use cassowary_storage::{
     BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, Machine, ManualBootClock,
-    MemoryDisk, PayloadRetention,
+    MemoryDisk, PayloadRetention, RetentionOptions, ShareOption,
 };
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
+use cassowary_types::share::{Share, ShareRecord};
 use cassowary_types::{
     Checkpoint, Epoch, NetworkConfig, Root, Schedule, Timestamp, ValidatorIndex,
 };
@@ -385,12 +386,26 @@ impl Host {
             )
         };
         let mut driver = Box::new(CoreDriver::new(self.index, config, network));
-        let options = HistoryOptions {
+        let mut options = HistoryOptions {
             history_slots: None,
             payload_retention: scenario
                 .payload_retention
                 .map_or(PayloadRetention::All, PayloadRetention::Slots),
         };
+        let reading_host = scenario.find_reading_host();
+        if let Some(host) = reading_host {
+            let (share, retention) = match host == self.index {
+                true => (Share::NONE, PayloadRetention::Slots(0)),
+                false => (Share::ALL, PayloadRetention::All),
+            };
+            let (share, payload_retention) = (Some(ShareOption::Fixed(share)), Some(retention));
+            options.payload_retention =
+                RetentionOptions { share, payload_retention, block_retention: None }.apply(
+                    &*self.disks.history,
+                    fixture.config.genesis_block_root,
+                    self.index as u64,
+                )?;
+        }
         let role = &scenario.roles[self.index];
         if let Role::Joiner { checkpoint_age } = role {
             self.checkpoint
@@ -419,6 +434,15 @@ impl Host {
                 NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete),
                 network,
             );
+            if reading_host.is_some() {
+                let record =
+                    ShareRecord { share: Share::ALL, end_segment: u32::MAX, ..Default::default() };
+                driver.run_command(
+                    ChannelId::History,
+                    NetworkCommand::AdvertiseShare(record),
+                    network,
+                );
+            }
             Program::Forger { forger: forger.into(), deceived_peers: Vec::new() }
         } else {
             checker.record_start(self.index, clock, network);

@@ -22,6 +22,7 @@ pub mod peer_model;
 mod process;
 mod propagation;
 mod publisher;
+mod reader;
 mod report;
 mod scenario;
 pub mod shares;

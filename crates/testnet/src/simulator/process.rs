@@ -1,6 +1,7 @@
 //! One running node: the counterpart of the `node` crate's runtime and history driver.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ use bytes::Bytes;
 use cassowary_network::ChannelId;
 use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::history::{
-    DownloadOptions, HistoryService, HistoryStores, Job, JobContext, Output,
+    DownloadOptions, HistoryService, HistoryStores, Job, JobContext, Output, ReadId, ReadItem,
+    ReadOutcome,
 };
 use cassowary_protocol::signer::SignerEvent;
 use cassowary_protocol::start::{Fallback, MissingAnchor};
@@ -202,6 +204,15 @@ impl NodeProcess {
     pub fn prioritize_slot(&mut self, slot: u64) {
         self.history.prioritize_slot(slot);
         self.has_history_input = true;
+    }
+
+    pub fn start_read(&mut self, item: ReadItem, client: IpAddr, now: Timestamp) -> ReadId {
+        self.has_history_input = true;
+        self.history.start_read(item, client, now)
+    }
+
+    pub fn take_read_outcomes(&mut self) -> Vec<(ReadId, ReadOutcome)> {
+        self.history.take_read_outcomes()
     }
 
     pub fn run_job(&mut self, job: Job, now: Timestamp) -> Result<()> {

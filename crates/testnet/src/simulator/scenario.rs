@@ -200,6 +200,8 @@ pub enum Fault {
     Damage(HostIndex, DiskKind),
     Crash(HostIndex, Crash),
     Start(HostIndex),
+    /// Gives the host a `Reader`. It then keeps no payload, and every other host announces all of them.
+    Read(HostIndex),
     /// Restarts the host with the fixture's schedule. Until then it has none.
     InstallSchedule(HostIndex),
     /// `host` records the gossip for `duration`, and then replays it to `victims`.
@@ -242,6 +244,13 @@ impl Scenario {
     pub fn find_signer(&self) -> Option<&SignerSetup> {
         self.faults.iter().find_map(|(_, fault)| match fault {
             Fault::Signer(SignerFault::Create(setup)) => Some(setup),
+            _ => None,
+        })
+    }
+
+    pub fn find_reading_host(&self) -> Option<HostIndex> {
+        self.faults.iter().find_map(|(_, fault)| match fault {
+            Fault::Read(host) => Some(*host),
             _ => None,
         })
     }

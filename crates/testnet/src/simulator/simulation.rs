@@ -17,6 +17,7 @@ use super::keyless_attacker::{Replay, flood_starting_hosts};
 use super::network::{Event, Input, Network};
 use super::operator::{OPERATOR_DELAY_SLOTS, UnsafeConsent, accept_fenced_hosts};
 use super::publisher::{Publisher, PublisherFault};
+use super::reader::Reader;
 use super::report::RunReport;
 use super::scenario::{Attack, Fault, HostSet, LinkQuality, Role, Scenario};
 use super::signer::{SignerFault, SignerMachine};
@@ -58,6 +59,7 @@ pub struct Simulation<'a> {
     builder: Option<Builder>,
     publishers: Vec<Publisher>,
     signer: Option<SignerMachine>,
+    reader: Option<Reader>,
     adversary: Option<Adversary>,
     /// The first slot without a fault.
     recovery_slot: Slot,
@@ -101,6 +103,7 @@ impl<'a> Simulation<'a> {
             recovery_slot,
             publishers: Vec::new(),
             signer: None,
+            reader: None,
         })
     }
 
@@ -229,6 +232,7 @@ impl<'a> Simulation<'a> {
             Fault::Backup(host) => hosts[host].take_backup(world),
             Fault::Crash(host, crash) => hosts[host].schedule_crash(crash, world),
             Fault::Start(host) => hosts[host].start_process(world)?,
+            Fault::Read(host) => self.reader = Some(Reader::new(host)),
             Fault::InstallSchedule(host) => hosts[host].install_schedule(world),
             Fault::Replay { host, duration, victims } => {
                 let end_time = now + duration;
@@ -310,6 +314,9 @@ impl<'a> Simulation<'a> {
         }
         if let Some(signer) = &mut self.signer {
             signer.handle_tick(&mut self.hosts, &mut self.world)?;
+        }
+        if let Some(reader) = &mut self.reader {
+            reader.handle_tick((slot, self.recovery_slot), &mut self.hosts, &mut self.world)?;
         }
         wallets::handle_tick(slot, tick, &mut self.hosts, &mut self.world)?;
         if let Some(adversary) = &mut self.adversary {
@@ -399,6 +406,7 @@ impl<'a> Simulation<'a> {
             );
         }
         self.signer.iter().try_for_each(|signer| signer.check_recovery(self.recovery_slot))?;
+        self.reader.iter().try_for_each(Reader::check_recovery)?;
         self.publishers.iter().try_for_each(Publisher::check_recovery)
     }
 

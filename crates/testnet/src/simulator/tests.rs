@@ -405,3 +405,9 @@ fn run_has_a_thread_whose_name_a_panic_prints() {
     assert_eq!(name.as_deref(), Some("--seed 7"));
     assert!(super::run_in_named_thread::<()>("--seed 7".into(), || panic!("planted")).is_err());
 }
+
+#[test]
+fn every_block_and_payload_is_read_from_a_node_without_them() {
+    let names = "fetched_blocks fetched_payloads unanswered_reads forged_responses";
+    check_seeds(Family::Reads, 0..2, names);
+}

@@ -1,6 +1,7 @@
 //! Draws a scenario from a seed.
 
 mod publishing;
+mod reads;
 mod recovery;
 mod signer;
 
@@ -104,6 +105,7 @@ impl Generator {
         }
         let fixture = match (family, random.random_range(0..8)) {
             (Family::Balancing | Family::ExAnte | Family::Flapping, _) => FixtureKind::Wide,
+            (Family::Reads, _) => FixtureKind::Staking,
             (Family::Byzantine | Family::Mixed, 0) => FixtureKind::Wide,
             (Family::Join, 0..3)
             | (Family::Crash | Family::Rollback | Family::Damage | Family::Outage, 0) => {
@@ -231,6 +233,7 @@ impl Generator {
             Family::Publishing => self.add_publishers(),
             Family::Signer => self.add_signer_faults(),
             Family::SignerFailover => self.add_signer_failovers(),
+            Family::Reads => self.add_reader(),
             Family::HostileSeals => self.add_interval(
                 whole_run,
                 Fault::Reveal(RevealPolicy::HostileSeals),
