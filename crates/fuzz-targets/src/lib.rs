@@ -13,6 +13,7 @@ mod keystores;
 mod ledger;
 mod light_client;
 mod node;
+mod nonces;
 mod operations;
 mod peers;
 mod period_files;
@@ -27,7 +28,7 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 26] = [
+pub const TARGETS: [(&str, Target); 28] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("blocks", history_items::check_blocks),
@@ -38,6 +39,8 @@ pub const TARGETS: [(&str, Target); 26] = [
     ("keystore", keystores::check_keystore),
     ("light-client", light_client::check_updates),
     ("node", node::check_messages),
+    ("nomination", nonces::check_nomination),
+    ("nonces", nonces::check_relays),
     ("packed-payload", light_client::check_packed_payload),
     ("operations", operations::check_pool),
     ("operations", ledger::check_operations),

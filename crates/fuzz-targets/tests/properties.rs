@@ -41,6 +41,12 @@ fn edited_operations_conserve_the_supply() {
 }
 
 #[test]
+fn edited_messages_prove_no_later_nonce() {
+    check_target("nonces", 300, 512);
+    check_target("nomination", 300, 64);
+}
+
+#[test]
 fn light_client_accepts_only_the_real_chain() {
     check_target("history-record", 1000, 128);
     check_target("light-client", 300, 256);

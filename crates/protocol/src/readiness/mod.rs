@@ -1,9 +1,10 @@
 //! Decides whether the node may report a head and sign. `docs/protocol.md` has the rules.
 //!
 //! Every start is a possible rollback, and peers' claims or silence prove nothing. After a start, a pause or a
-//! clock jump, a node therefore waits for an *answer*: new signatures of a majority of the stake. Unless a
+//! clock jump, a node therefore waits for an *answer*: a majority's signatures of its nonce. Unless a
 //! marker shows that a record is current, the answer's slot then yields that record's *fence*.
 
+mod answered;
 pub mod challenge;
 mod clock_drift;
 mod evidence;
@@ -17,22 +18,18 @@ mod wait;
 
 use std::time::Duration;
 
-use cassowary_storage::{
-    KeyStore, LastCurrent, NodeRecord, ReportFence, SlashingProtection, StorageError,
-};
-use cassowary_types::{PayloadStatus, Root, Slot, Timestamp, get_start_slot};
+use cassowary_storage::{KeyStore, NodeRecord, SlashingProtection, StorageError};
+use cassowary_types::{Root, Slot, Timestamp, get_start_slot};
 
+use self::answered::Answered;
 use self::challenge::ChallengeRelay;
 use self::clock_drift::ClockDrift;
-use self::evidence::{Evidence, VoteUse, is_evidence};
-use self::fence::{Quorum, get_max_finalized_epoch, predict_finalized_epoch};
 pub(crate) use self::fence::{awaits_quorum, get_head_justified_epoch, get_source_epoch};
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 pub(crate) use self::restart::Clocks;
-use self::restart::find_base_root;
 use self::wait::{Wait, WaitInputs};
 use crate::chain::Chain;
 use crate::duties::{FenceEvidence, SigningPermit};
@@ -59,18 +56,6 @@ pub struct StartOptions {
 enum Phase {
     Waiting(Box<Wait>),
     Answered(Box<Answered>),
-}
-
-#[derive(Debug)]
-struct Answered {
-    permit: SigningPermit,
-    /// Until the first report, the slot that the head must reach.
-    awaited_head_slot: Option<Slot>,
-    /// The votes of the last epoch.
-    recent_votes: Evidence,
-    quorum: Quorum,
-    /// The last slot in which the operator's consent was looked for, and the quorum's votes were counted.
-    polled_slot: Option<Slot>,
 }
 
 #[derive(Debug)]
@@ -286,134 +271,6 @@ impl ReadinessMachine {
         self.update_answered_phase(importer, keys, sync)
     }
 
-    /// Records the fence of the node's reports unless both directories are current, after a wait since `start_slot`.
-    fn record_answer(
-        &mut self,
-        chain: &Chain,
-        (start_slot, last_lost_slot): (Slot, Slot),
-        has_lost_data: bool,
-    ) -> Result<Answered, StorageError> {
-        let (config, head) = (chain.get_config(), chain.get_head());
-        let last_lost_slot = Some(last_lost_slot).filter(|_| !self.is_launch || start_slot > 0);
-        let last_current = self.record.get_last_current();
-        let needs_fence =
-            has_lost_data || last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
-        let last_current = last_current.filter(|_| self.record.is_current() && !needs_fence);
-        let has_reported = self.record.get_finality_floor().is_some();
-        if !self.record.is_current() || needs_fence {
-            let slot = last_lost_slot.filter(|_| !self.is_new_node).unwrap_or(0);
-            let finalized_epoch = get_max_finalized_epoch(slot);
-            self.record.commit_fence(ReportFence { head_slot: slot, finalized_epoch })?;
-        }
-        // A head is reported before its block is durable, and the votes that make it full are not stored at all.
-        let may_lack_votes = (head.slot, head.payload_status) == (start_slot, PayloadStatus::Empty)
-            && chain.has_payload(head.root);
-        let may_finalize = predict_finalized_epoch(chain, start_slot) > chain.get_finalized().epoch;
-        let awaited_head_slot = if self.is_evidence_waived || last_lost_slot.is_none() {
-            last_current.map_or(0, |last| last.head_slot)
-        } else if has_reported || may_finalize {
-            start_slot + Slot::from(has_reported && may_lack_votes)
-        } else {
-            0
-        };
-        self.is_new_node = false;
-        Ok(Answered {
-            permit: SigningPermit {
-                last_lost_slot,
-                needs_fence,
-                first_missed_slot: last_current.map(|last| last.slot),
-                answer_slot: self.get_clock_slot(chain),
-            },
-            awaited_head_slot: Some(awaited_head_slot),
-            recent_votes: Evidence::default(),
-            quorum: Quorum::new(start_slot),
-            polled_slot: None,
-        })
-    }
-
-    fn update_answered_phase(
-        &mut self,
-        Importer { chain, pools, .. }: &mut Importer,
-        keys: &SlashingProtection,
-        sync: &mut Sync,
-    ) -> Result<Option<(SigningPermit, FenceEvidence)>, StorageError> {
-        let (clock_slot, awaits_quorum) = (self.get_clock_slot(chain), self.awaits_quorum(keys));
-        let Phase::Answered(phase) = &mut self.phase else { return Ok(None) };
-        if let Some(slot) = self.signer_quorum_slot.filter(|slot| *slot != phase.quorum.start_slot)
-        {
-            phase.quorum = Quorum::new(slot);
-        }
-        self.proven_slot = self.proven_slot.max(clock_slot);
-        sync.discard_claims();
-        phase.set_presence_window(chain, pools, clock_slot);
-        let is_new_slot = phase.polled_slot.replace(clock_slot) != Some(clock_slot);
-        let presence = pools.presence.take_verified();
-        if awaits_quorum {
-            phase.quorum.count_presence(chain, &presence);
-            if is_new_slot {
-                phase.quorum.count_votes(chain, pools, keys, clock_slot);
-            }
-        }
-        let is_accepted = is_new_slot && self.record.take_consent()?;
-        if is_accepted {
-            tracing::warn!("the operator has accepted the keys directory, which lifts its fence");
-            self.record.lift_fence()?;
-        }
-        let evidence = FenceEvidence {
-            chain_source_epoch: get_source_epoch(chain, clock_slot),
-            quorum_source_epoch: phase.quorum.find_source_epoch(),
-            is_accepted,
-        };
-        let permit = phase.permit;
-        let reason = phase
-            .awaited_head_slot
-            .and_then(|it| find_report_reason(chain, &self.record, keys, it));
-        phase.awaited_head_slot.take_if(|_| reason.is_none());
-        let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
-        let gap_slot = sync.find_unreachable_slot(chain, self.clock_drift.signed_slot, clock_slot);
-        let gap_reason = gap_slot.map(|slot| WaitReason::MissingBlocks { slot });
-        match (reason.or(lag_reason).or(gap_reason), self.readiness) {
-            (Some(reason), Readiness::Waiting { stake, .. }) => {
-                self.set_readiness(Readiness::Waiting { reason, stake });
-            }
-            (Some(reason), _) => {
-                let stake = phase.recent_votes.estimate_voting_share();
-                self.set_readiness(Readiness::Waiting { reason, stake });
-            }
-            (None, Readiness::Waiting { .. }) => self.set_readiness(Readiness::Current),
-            (None, _) => {}
-        }
-        // The old clocks and head in the marker are what makes a later start repeat that fence.
-        let are_keys_fenced =
-            keys.is_empty() || Some(keys.get_first_unfenced_slot()) > permit.last_lost_slot;
-        if !permit.needs_fence || are_keys_fenced {
-            self.update_marker(chain, permit, is_new_slot)?;
-        }
-        Ok(Some((permit, evidence)))
-    }
-
-    /// Writes the clocks to the marker once in a slot, and each head before it is reported.
-    fn update_marker(
-        &mut self,
-        chain: &Chain,
-        permit: SigningPermit,
-        is_new_slot: bool,
-    ) -> Result<(), StorageError> {
-        let mut value = self.clocks.build_last_current(chain.get_config(), chain.get_head());
-        value.base_root = find_base_root(chain);
-        let last = self.record.get_last_current();
-        // Only a marker that had matched before the answer names a head that the node has reported.
-        if let Some(LastCurrent { head_slot, head_root, base_root, .. }) =
-            last.filter(|_| !self.may_report() && permit.first_missed_slot.is_some())
-        {
-            value = LastCurrent { head_slot, head_root, base_root, ..value };
-        }
-        if is_new_slot || last.is_none_or(|last| last.head_root != value.head_root) {
-            self.record.set_last_current(value)?;
-        }
-        Ok(())
-    }
-
     /// Logs a change of the kind of readiness.
     fn set_readiness(&mut self, readiness: Readiness) {
         if std::mem::replace(&mut self.readiness, readiness).get_name() == readiness.get_name() {
@@ -435,50 +292,6 @@ impl ReadinessMachine {
         }
     }
 
-    /// Counts the last epoch's votes if the node is current. Call it once a slot, after the votes.
-    pub fn measure_participation(
-        &mut self,
-        importer: &mut Importer,
-        keys: &SlashingProtection,
-        sync: &Sync,
-    ) {
-        let clock_slot = self.get_clock_slot(&importer.chain);
-        let Phase::Answered(phase) = &mut self.phase else { return };
-        let Answered { permit, recent_votes, .. } = &mut **phase;
-        let first_slot = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS);
-        let is_counted = |chain: &Chain, slot, root| is_evidence(chain, 0, slot, root);
-        let slots = first_slot..=clock_slot;
-        recent_votes.count_votes(
-            &mut importer.chain,
-            &importer.pools,
-            slots,
-            VoteUse::Samples,
-            is_counted,
-        );
-        let stake = recent_votes.estimate_voting_share();
-        let is_isolated =
-            stake.seen < stake.total / 4 && clock_slot >= permit.answer_slot + ISOLATION_SLOTS;
-        // A vote under a fast clock locks its validator out until the real time reaches its epoch.
-        let max_offset_slots = get_max_clock_offset_slots(importer.chain.get_config());
-        let first_timely_slot = clock_slot.saturating_sub(max_offset_slots + 1);
-        let has_timely_peer = sync.has_status_after(first_timely_slot);
-        // A longer lead puts the majority's votes before `first_slot`, but its blocks are still imported.
-        let is_ahead_of_peers = !has_timely_peer && sync.has_status_after(0);
-        let signed_slot =
-            self.clock_drift.signed_slot.filter(|slot| is_ahead_of_peers && *slot < first_slot);
-        let majority_slot = recent_votes.find_majority_slot().or(signed_slot);
-        if self.clock_drift.detect_lead(majority_slot, first_timely_slot) && !has_timely_peer {
-            tracing::warn!("the clock is ahead of the majority's votes and of every peer");
-            self.restart_wait(&importer.chain, keys);
-        } else if self.may_report() {
-            self.set_readiness(if is_isolated {
-                Readiness::Isolated { stake }
-            } else {
-                Readiness::Current
-            });
-        }
-    }
-
     /// Returns when `update_phase` can have a new result, or the relay has work, without a message or a new slot.
     pub fn get_next_deadline(&self, chain: &Chain) -> Option<Timestamp> {
         let Clocks { system_time, boot_time } = self.clocks;
@@ -490,32 +303,4 @@ impl ReadinessMachine {
         let tick_time = tick_time.map(|time| system_time + time.saturating_sub(boot_time));
         search_end.into_iter().chain(tick_time).min()
     }
-}
-
-/// Returns the first condition of a first report that does not hold. The head must reach `min_head_slot`.
-fn find_report_reason(
-    chain: &Chain,
-    record: &NodeRecord,
-    keys: &SlashingProtection,
-    min_head_slot: Slot,
-) -> Option<WaitReason> {
-    let (fence, head_slot) = (record.get_fence(), chain.get_head().slot);
-    let min_head_slot = min_head_slot.max(fence.head_slot);
-    let finalized_epoch = chain.get_finalized().epoch;
-    let next_epoch = predict_finalized_epoch(chain, min_head_slot);
-    if next_epoch < fence.finalized_epoch {
-        return Some(WaitReason::Fence { epoch: fence.finalized_epoch, head_slot });
-    }
-    if head_slot < min_head_slot || finalized_epoch < next_epoch {
-        let key_epoch = keys.iter_groups().map(|(bounds, _)| bounds.fence_source_epoch).max();
-        let key_epoch = key_epoch.filter(|epoch| *epoch > get_source_epoch(chain, min_head_slot));
-        return Some(
-            key_epoch
-                .map_or(WaitReason::NewBlock, |epoch| WaitReason::KeyFence { epoch, head_slot }),
-        );
-    }
-    record
-        .get_finality_floor()
-        .filter(|it| it.epoch > finalized_epoch)
-        .map(WaitReason::UnprovenFloor)
 }

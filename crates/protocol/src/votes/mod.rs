@@ -84,7 +84,7 @@ pub struct Pools {
     subnet_votes: SubnetPool,
     ptc_votes: PtcPool,
     sync_votes: SyncPool,
-    pub(crate) presence: PresencePool,
+    pub presence: PresencePool,
     bids: BidPool,
     pub(crate) operations: Operations,
     slasher: Slasher,

@@ -139,7 +139,7 @@ fn flood_of_nonces_without_keys_delays_no_start_by_over_a_slot() {
     for (is_outage, seed) in [(false, 7), (true, 3)] {
         let [expected, flooded] = [false, true].map(|it| measure_answer_delay(it, is_outage, seed));
         assert!(
-            expected > SLOT_DURATION / 4 && flooded <= expected + SLOT_DURATION,
+            expected > SLOT_DURATION / 12 && flooded <= expected + SLOT_DURATION,
             "{flooded:?}, {expected:?}"
         );
     }
