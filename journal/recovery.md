@@ -44,16 +44,29 @@ release 0.5.3 ignore the requests for presence that a quorum needs.
 The design kept a record's previous ID for a crash between the fence's write and the marker's. Removing the marker before that write does the same: the crash then looks like a reboot. A record without a matching marker
 draws its new ID at the start, not at the fence. Otherwise its own writes could raise the sequence number until the old marker matches.
 
-## The answer has no nonce
+## The answer
 
-An answer should prove that its signatures are from after the start. The design gossips a nonce, which the next proposer commits to in `graffiti`. It was worked out on paper and not built:
+The first version had no nonce, and left [K32](bugs/K32-false-duplicate-stop.md) open. [nonce](nonce.md) has the design that closed it.
 
-- A node without validator keys cannot sign its nonce, so a flood without any key fills the proposer's list and keeps every rebooted follower silent. Today no peer can do that. Validators could be protected by signed nonces.
-- After an outage there are no blocks. Presence would have to sign the list of a proposer on which nodes with different heads do not agree, and which is absent up to half of the time.
-- Release 0.5.3 bans the sender of an unknown gossip message, and its proposers commit to nothing, so the clock rules would stay for every network before chain version 2.
+## A marker vouches for both directories
 
-Instead, a node without a matching marker counts only votes that arrive by gossip: it pauses vote repair, and ignores slots that a held block can have brought. Honest peers do not gossip old votes, and store no presence. That closes the
-reproduction of [K32](bugs/K32-false-duplicate-stop.md) and replaced one clock rule. A hostile peer that replays old gossip to a node with a slow clock remains, which only a nonce would stop. S therefore counts from the start slot.
+At first a matching marker exempted a node from the fence whatever its data directory held, since the record alone prevents slashable votes and lower finality. A node with an empty data directory then voted and
+reported on the chain of a stale majority, although it had reported a better one minutes before. Its test of that head also accepted any block of a later slot, which a stale fork has.
+
+| Option | Result |
+| --- | --- |
+| Wait until the last head is held again | Waits for ever if only this node had that block |
+| Remove the marker at such a start | A node that gets its whole chain back would still wait for finality, which may be stalled |
+| Decide from the head's slot at the start | A second start finds the stale fork's later slots, and takes the data for intact |
+| Store in the marker the head's ancestor 8 slots earlier, and set the fence if that block is missing at the start and still at the answer | Chosen. It needs no state beyond the marker, and such a node equals a rebooted one |
+
+The 8 slots let a network resume whose nodes have all lost their last blocks. The test at the start keeps a node whose fork finality has pruned from being fenced.
+
+## The simulator's operator
+
+The first operator ran `keys accept-copy` five epochs after the last fault on every suspect host, doubled the time for the recovery, and excused any conflict with a vote whose source the host lacked.
+It now acts after one epoch, only on hosts that wait for their fence, and only if the checker knows that their chain covers all that they have signed and reported. Otherwise the run ends at the fence. No conflict is excused,
+and the recovery has its seven epochs again. The check that a majority can have signed now also holds on slow clocks, under both chain versions, and after a snapshot in the same boot.
 
 ## Keys by public key
 

@@ -1,6 +1,8 @@
 # K32: a restored node on a slow clock stops for duplicate keys
 
-Closed among honest peers: a node without a matching marker [counts only votes that arrive by gossip](../recovery.md#the-answer-has-no-nonce). Test: `node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock`. It stays open against a peer that replays old gossip: `replayed_gossip_is_no_answer_on_a_shared_slow_clock` is expected to fail. That entry says why the nonce was not built.
+Closed from chain version 2 on: the answer must depend on a [nonce](../nonce.md). Tests: `replayed_gossip_is_no_answer_on_a_shared_slow_clock`, `replayed_presence_and_nominations_are_no_answer_on_a_slow_clock`, and the
+simulator's family `replay`. Under version 1, a node without a matching marker counts only votes that arrive by gossip. A peer that replays them gives it the inputs of a start at the earlier time
+(`replay_under_version_1_equals_a_start_at_the_earlier_time`), which is a limit.
 
 ## Until release 0.5.3
 
@@ -18,9 +20,9 @@ The threshold for duplicates is unchanged, so a true duplicate is detected as ea
 
 Tests: `votes_beside_the_nodes_own_lost_signatures_are_no_evidence`, `votes_of_lost_slots_are_no_evidence_on_a_clock_that_is_set_back`.
 
-### What stays open
+### What stayed open
 
-A snapshot, or a node without keys, has no such sign after a reboot if every peer in reach shares its lag. `node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock` is expected to fail.
+A snapshot, or a node without keys, has no such sign after a reboot if every peer in reach shares its lag.
 Its directories, clocks and votes are those of a restore at the earlier time. An attempt let a rebooted copy without keys count only presence, which no peer stores, and made every node answer requests for it.
 That passed the test, and was not kept. Every joiner then made a healthy network sign, and a restored validator reached all stake and surrounded a lost vote in `copied_node_awaits_finality_whose_block_only_it_has_held`.
 A majority's signatures of a nonce, in a new message, were not tried.

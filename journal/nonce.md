@@ -1,0 +1,71 @@
+# Nonces through a graph of hashes
+
+## Problem
+
+The [fence](recovery.md) needs the true slot of the start. A node took it from its clock, and accepted any majority that had signed that slot or a later one. On a slow clock, old signatures qualify, so a peer
+that replayed gossip made a restored node report an old chain and sign lost slots ([K32](bugs/K32-false-duplicate-stop.md)). Four rules narrowed that by believing peers' claims, which let any peer delay a start ([K26](bugs/K26-hostile-claims-delay-a-start.md)).
+
+Only a signature that depends on a secret of the starting process is provably new. It must work for nodes without keys, without blocks, for 10,000 nodes at once, and beside peers that have no key and flood.
+
+## Options
+
+Only the last was built. The others' figures are calculated.
+
+| Option | Result |
+| --- | --- |
+| Gossip nonces, and let the proposer publish their list | Anyone can fill the list |
+| The same with nonces that a validator key has signed | Nodes without keys stay unprotected. A mass reboot costs every node 10,000 signature checks and 1.4 MB a slot |
+| Every validator's node signs its own digest | Presence no longer aggregates, and every pair of nodes needs a path |
+| Collect nonces along one tree | A hostile parent drops its subtree |
+| Every node hashes its peers' digests into its own, and paths return | Chosen. A peer is one leaf, and any honest route suffices |
+
+## Decisions
+
+- **Blocks first.** The proposer's digest is the block's `graffiti`, so a healthy network signs nothing more. Presence for every reboot would add up 2,000,000 public keys on every node.
+- **Only the PTC.** Committees sign up to 16 slots late, so their slot does not bound the time. The PTC signs only in its slot.
+- **Without blocks, a lottery.** Nodes with different heads disagree on the proposer, and it is often down. The keys instead have a rank that depends only on the slot, and a node forwards a nomination only if it
+  beats the best so far. Reusing presence as the nomination was a wrong idea: anyone could replay a node's presence for an old digest, with that key's rank.
+- **Which receipt to forward.** The newest nonce alone lets a peer win with a path too long to extend. The shortest path alone lets it win with a nonce from before the start of the nodes behind. The score
+  is the nonce's time, less a tick for each five hashes.
+- **Receipts need a validator.** A node forwards them only for its head's graffiti and the winning nomination, so roots that a peer invents go no further.
+- **S.** A signature of slot s for a nonce drawn d after the start puts the start in slot s − ⌊d⌋ or earlier. Counting from the answer itself would cost a node that has waited long another epoch.
+- **A launch.** No signature shows that a start a second before genesis was not a second after it. A node without a record, whose clock is before genesis, therefore ignores a bound of up to two slots.
+
+## Results
+
+The condition for keeping the nonce was that peers without keys delay no validator's start by over a slot. In the simulator, three validators' hosts had eight further peers, which were honest or sent 96 nonces
+a slot to every peer and relayed none. The table has the time from a reboot to the answer, for eight start times across a 12 s slot (`print_delays_of_a_flood_of_nonces`).
+
+| Rebooted | Honest peers | Flood | Largest increase |
+| --- | --- | --- | --- |
+| One host | 1.70 to 12.07 s | 2.00 to 12.06 s | 0.48 s |
+| All three | 24.00 s, the search | 24.00 s | 0 |
+
+`cargo run -p cassowary-protocol --example challenge_model` runs 10,000 relays without chains, with 24 peers each and links of 10 to 160 ms. All reboot within one slot. The time is from a node's start to its proof.
+
+| Half of the nodes | Median, slots | Maximum, slots | Most bytes sent by a node in five slots |
+| --- | --- | --- | --- |
+| Are honest too | 0.67 | 1.20 | 413 KiB |
+| Relay nothing | 0.64 | 1.22 | 250 KiB |
+| Flood digests and receipts | 0.64 | 1.22 | 633 KiB |
+
+The model has blocks. Nominations and presence ran only on the simulator's up to 11 hosts, and on a few processes.
+
+## Cost
+
+The answer needs the next block, so a rebooted node signs one slot later than before: it loses the rest of its start slot and three more. A restart within four slots and a new node need no nonce.
+While any node waits, each node sends each peer 12 small requests a slot, and blocks have 32 more incompressible bytes. A hostile proposer or nominator withholds the answer for its own slot.
+
+## What the nonce replaced
+
+Each clock rule was disabled in turn under chain version 1, with about 160 of the readiness tests.
+
+| Rule | Failing tests | Now |
+| --- | --- | --- |
+| A peer's much later clock makes single votes count for nothing | 0 | Deleted |
+| An early block moves the start | 0 | Deleted |
+| A peer's later clock moves S | 2 | Only under version 1 |
+| Only gossiped votes count | Not tried; it is the first fix of K32 | Only under version 1 |
+| A missing head or claimed finality prolongs the search to 16 slots | 2, which asserted that delay | Deleted. Ignoring claimed finality altogether made a node report epoch 0 beside peers with epoch 2, so it still causes the ordinary search |
+
+Version 1 cannot require a nonce, since release 0.5.3 signs none and an attacker can pose as that release. The replay is a [limit](../docs/promises.md#limits) there.
