@@ -71,10 +71,7 @@ impl SearchPlanner {
         self.round_count += 1;
         let (mut segments, mut count) = (report.missing_segments.clone(), PARALLEL_SEGMENT_COUNT);
         if silence < STALL_TIMEOUT {
-            // Any peer has the others.
-            segments.retain(|segment| {
-                *segment < report.first_recent_segment && report.record.contains(*segment)
-            });
+            segments.clone_from(&report.old_missing_segments);
             let announced_count =
                 segments.iter().filter(|it| holders.is_announced(**it)).take(count).count();
             count -= announced_count;
@@ -123,12 +120,12 @@ mod tests {
     ) -> Vec<Vec<Segment>> {
         let record =
             ShareRecord { share: Share::ALL, end_segment: announced_count, ..Default::default() };
-        let missing_segments = (0..6).collect();
+        let missing_segments = Vec::from_iter(0..6);
         let report = ShareReport {
             record,
             are_records_complete: true,
+            old_missing_segments: missing_segments.clone(),
             missing_segments,
-            first_recent_segment: 6,
             ..Default::default()
         };
         let (mut planner, mut holders) = (SearchPlanner::default(), Holders::default());

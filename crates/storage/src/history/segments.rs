@@ -1,5 +1,6 @@
 //! What a node stores of its share, and beyond it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cassowary_types::Slot;
@@ -23,8 +24,8 @@ pub struct ShareReport {
     pub stored_segment_count: u64,
     /// The segments of which blocks or old payloads are missing, in ascending order.
     pub missing_segments: Vec<Segment>,
-    /// Every node has the blocks and is likely to have the payloads from this segment on.
-    pub first_recent_segment: Segment,
+    /// Those of them that are so old that only their holders have what is missing.
+    pub old_missing_segments: Vec<Segment>,
     /// The stored segments that `HistoryStore::prune` deletes once other nodes announce them.
     pub surplus_segments: Vec<Segment>,
 }
@@ -120,13 +121,21 @@ impl HistoryCoverage {
             is_full: policy.is_full(),
             has_surplus: other_segments.iter().any(has_old_data),
         };
+        let first_common_segment =
+            get_segment(policy.get_first_served_slot(self.get_anchor_slot()));
+        // A damaged payload, and one of a long retention, need holders as much as those of the share.
+        let old_requests = self.iter_missing_payloads().filter(|request| {
+            request.slots.iter().any(|slot| {
+                get_segment(*slot) < first_recent_segment && self.is_payload_archived(*slot)
+            })
+        });
+        let payload_requests = self.iter_missing_share_payloads().chain(old_requests);
+        let mut old_missing_segments =
+            BTreeSet::from_iter(payload_requests.map(|request| get_segment(request.slots[0])));
         let mut missing_segments =
-            Vec::from_iter(self.iter_missing_blocks().map(|request| request.index));
-        missing_segments.extend(
-            self.iter_missing_share_payloads().map(|request| get_segment(request.slots[0])),
-        );
-        missing_segments.sort_unstable();
-        missing_segments.dedup();
+            BTreeSet::from_iter(self.iter_missing_blocks().map(|request| request.index));
+        old_missing_segments.extend(missing_segments.range(..first_common_segment));
+        missing_segments.extend(&old_missing_segments);
         ShareReport {
             record,
             is_complete: self.is_complete()
@@ -136,8 +145,8 @@ impl HistoryCoverage {
             are_records_complete: self.are_records_complete(),
             segment_count: own_segments.len() as u64,
             stored_segment_count: (own_segments.len() - absent_segments.len()) as u64,
-            missing_segments,
-            first_recent_segment,
+            missing_segments: missing_segments.into_iter().collect(),
+            old_missing_segments: old_missing_segments.into_iter().collect(),
             surplus_segments: segments.filter(|it| self.is_surplus(*it)).collect(),
         }
     }

@@ -155,12 +155,14 @@ impl SharePolicy {
         self.first_declined_segment != Segment::MAX
     }
 
+    /// Returns the slot of the oldest served checkpoint. Every node has the blocks from there on.
+    pub fn get_first_served_slot(&self, anchor_slot: Slot) -> Slot {
+        get_start_slot(compute_first_served_epoch(get_epoch(anchor_slot), self.served_epoch_count))
+    }
+
     /// Returns the first slot of the blocks that the node needs regardless of its share.
     pub fn get_first_recent_block_slot(&self, anchor_slot: Slot) -> Slot {
-        let served_slot = get_start_slot(compute_first_served_epoch(
-            get_epoch(anchor_slot),
-            self.served_epoch_count,
-        ));
+        let served_slot = self.get_first_served_slot(anchor_slot);
         match self.block_retention {
             Retention::Auto => served_slot,
             retention => served_slot.min(retention.get_first_kept_slot(anchor_slot)),

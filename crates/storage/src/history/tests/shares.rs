@@ -319,3 +319,14 @@ fn power_loss_at_any_write_of_a_deletion_keeps_the_share_and_leaks_no_file() {
         }
     }
 }
+
+#[test]
+fn damaged_old_payload_ends_its_announcement_and_starts_a_search() {
+    let (mut store, disk) = create_follower(Default::default(), create_update("1"));
+    disk.open_file("payloads-0000007936.data").unwrap().set_length(0).unwrap();
+    assert!(store.get_reader().get_payload(8001).is_err());
+    store.commit().unwrap();
+    let report = build_report(&store);
+    assert_eq!((&report.old_missing_segments[..], report.is_complete), (&[31][..], false));
+    assert!(!report.record.announces(31) && report.record.announces(32));
+}

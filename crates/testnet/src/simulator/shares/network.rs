@@ -241,8 +241,8 @@ impl ShareNetwork {
         let report = ShareReport {
             record: *record,
             are_records_complete: true,
+            old_missing_segments: missing_segments.clone(),
             missing_segments,
-            first_recent_segment: Segment::MAX,
             ..Default::default()
         };
         self.advertise_share(index);
@@ -273,6 +273,7 @@ impl ShareNetwork {
         for (segment, server) in deliveries {
             self.nodes[index].stored[segment as usize] = true;
             fetch.report.missing_segments.retain(|other| *other != segment);
+            fetch.report.old_missing_segments.retain(|other| *other != segment);
             fetch.received_count += 1;
             self.peers.nodes[index].record_history_source(get_peer_id(server));
             self.record_request(index, server);
