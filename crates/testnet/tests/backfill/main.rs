@@ -11,5 +11,6 @@ mod records;
 mod recovery;
 mod rejoin;
 mod serving;
+mod shares;
 mod sockets;
 mod upgrades;

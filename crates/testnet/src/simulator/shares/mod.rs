@@ -205,18 +205,11 @@ mod tests {
     fn every_segment_is_read_back_after_each_disturbance() {
         for (attack, disturbance) in [
             (Attack::AllSegments, Disturbance::LostRegions),
-            (Attack::OneSegment, Disturbance::FullDisks),
+            (Attack::None, Disturbance::FullDisks),
             (Attack::DefaultShares, Disturbance::Replacement),
-            (Attack::None, Disturbance::MovedStake),
+            (Attack::OneSegment, Disturbance::MovedStake),
         ] {
-            let storage_divisor =
-                if disturbance == Disturbance::FullDisks { 1 } else { OPTIONS.storage_divisor };
-            let report = run_share_model(ShareModelOptions {
-                attack,
-                disturbance,
-                storage_divisor,
-                ..OPTIONS
-            });
+            let report = run_share_model(ShareModelOptions { attack, disturbance, ..OPTIONS });
             let figures = [Some(report.read_ms), Some(report.fetch_s), report.attacked_read_ms];
             let missing_count: usize = figures.iter().flatten().map(|it| it.missing_count).sum();
             assert!(
@@ -225,6 +218,15 @@ mod tests {
             );
             assert!(report.dials_per_read > 0.1, "{report}");
         }
+    }
+
+    /// `docs/shares.md` states this limit.
+    #[test]
+    fn false_announcements_leave_the_segments_of_full_stakers_to_the_followers() {
+        let (attack, disturbance) = (Attack::AllSegments, Disturbance::FullDisks);
+        let report =
+            run_share_model(ShareModelOptions { nodes: 64, attack, disturbance, ..OPTIONS });
+        assert!(report.lost_count > 0, "{report}");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cassowary_network::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR};
-use cassowary_protocol::history::{Holders, SearchPlanner};
+use cassowary_protocol::history::{Holders, MIN_ANNOUNCED_COPIES, SearchPlanner};
 use cassowary_storage::ShareReport;
 use cassowary_types::p2p::HistoryCoverage;
 use cassowary_types::share::{Segment, Share, ShareRecord};
@@ -93,12 +93,25 @@ impl ShareNetwork {
                 .for_each(|(segment, it)| *it = !is_hostile && record.announces(segment));
             network.advertise_share(index);
         }
+        network.keep_unannounced_segments();
         for second in 1..=START_SECONDS {
             network.peers.running_count = node_count * second / START_SECONDS;
             network.peers.run_for(Duration::from_secs(1));
         }
         network.peers.run_slots(SETTLING_SLOTS);
         network
+    }
+
+    /// A full node keeps each segment of its share that too few others announce, whether truly or not.
+    fn keep_unannounced_segments(&mut self) {
+        for segment in 0..Segment::from(self.options.segments) {
+            let announcers = self.nodes.iter().filter(|node| node.record.announces(segment));
+            if announcers.take(MIN_ANNOUNCED_COPIES).count() < MIN_ANNOUNCED_COPIES {
+                for node in self.nodes.iter_mut().filter(|node| node.record.is_full) {
+                    node.stored[segment as usize] = node.record.contains(segment);
+                }
+            }
+        }
     }
 
     fn add_node(&mut self, stake: Gwei, is_hostile: bool) {
