@@ -44,8 +44,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         measure("sign", 8, || {
             (0..8).all(|index| create_set(index).signature == sets[index].signature)
         });
+        // `verify_batch` adds nothing to the cache, so each run repeats the work.
         measure("verify, one by one", 8, || {
-            sets[..8].iter().all(|set| scheme.verify(&set.key, set.message, &set.signature))
+            sets[..8].chunks(1).all(|set| scheme.verify_batch(set))
         });
         for count in [8, sets.len()] {
             let name = format!("verify, per signature of a batch of {count}");
@@ -77,8 +78,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         let pre_state = (**builder.get_state()).clone();
         let block = builder.build_block(&BlockOptions::default())?.block;
-        for (name, verify) in [("apply a block", true), ("apply a block without signatures", false)]
-        {
+        let start_time = Instant::now();
+        apply_block(&mut pre_state.clone(), &block, builder.get_config(), true)?;
+        println!("  apply a block whose signatures are all new: {:?}", start_time.elapsed());
+        for (name, verify) in [("apply it again", true), ("apply it without signatures", false)] {
             measure(name, 1, || {
                 apply_block(&mut pre_state.clone(), &block, builder.get_config(), verify).is_ok()
             });

@@ -1,5 +1,6 @@
 //! Aggregate keys of whole committees. With one, verifying a block's votes reads the keys of the few
-//! absent members and not those of the many signers.
+//! absent members and not those of the many signers. BLS uses `AggregateBatch` instead, which needs no
+//! second sum of the committee.
 
 use std::collections::VecDeque;
 
@@ -18,6 +19,9 @@ impl BeaconState {
         slot: Slot,
         scheme: SignatureScheme,
     ) -> Result<(), StateError> {
+        if scheme == SignatureScheme::Bls {
+            return Ok(());
+        }
         let shuffling = self.get_shuffling(get_epoch(slot))?;
         let committee = shuffling.get_committee(slot);
         let keys = self.registry.iter_validator_keys(committee.iter().copied());

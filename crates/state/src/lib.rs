@@ -4,6 +4,7 @@
 //! The crate reads no clock and starts no thread. A [`BeaconState`] is cheap to clone: its columns
 //! are copy-on-write, and so are the keys of its [`Registry`].
 
+mod aggregate_batch;
 mod anchor;
 #[cfg(feature = "testing")]
 mod chain_builder;
@@ -30,6 +31,7 @@ mod tests;
 mod transition;
 mod validator;
 
+pub use aggregate_batch::AggregateBatch;
 pub use anchor::{Anchor, AnchorEncoder};
 #[cfg(feature = "testing")]
 pub use chain_builder::{

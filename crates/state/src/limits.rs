@@ -6,6 +6,10 @@ pub use cassowary_types::constants::MAX_LIST_LENGTH;
 pub const MAX_CACHED_SHUFFLING_COUNT: usize = 5;
 /// Committees whose aggregate key stays in memory.
 pub const MAX_CACHED_COMMITTEE_KEY_COUNT: usize = 8;
+/// Messages whose verified BLS aggregates stay in memory.
+pub const MAX_VERIFIED_MESSAGE_COUNT: usize = 24;
+/// The size of those aggregates, with their committees.
+pub const MAX_VERIFIED_PART_BYTES: usize = 2 * 1024 * 1024;
 /// Builders at genesis.
 pub const MAX_BUILDER_COUNT: usize = 4096;
 /// Signatures of operations and proofs of deposits whose result stays in memory.

@@ -6,6 +6,7 @@ use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::hash::hash_pair;
 use cassowary_types::*;
 
+use crate::aggregate_batch::VerifiedParts;
 use crate::committee_key::CommitteeKeys;
 use crate::gather::gather_keys;
 use crate::layout::{BUILDER_KEYS, VALIDATOR_KEYS, get_registry_layouts};
@@ -29,6 +30,7 @@ pub(crate) struct Caches {
     pub shufflings: ShufflingCache<Vec<ValidatorIndex>>,
     pub committee_keys: CommitteeKeys,
     pub signatures: SignatureCache,
+    pub verified_parts: VerifiedParts,
 }
 
 /// The lengths of a registry's lists.

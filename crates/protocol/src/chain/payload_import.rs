@@ -6,8 +6,9 @@ use bytes::Bytes;
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{
-    EnvelopeError, ExecutionPayloadBid, MAX_CIPHERTEXT_BYTES, PayloadHeader, PublicKey, Root,
-    SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, get_epoch, get_start_slot,
+    Domain, EnvelopeError, ExecutionPayloadBid, ExecutionPayloadEnvelope, MAX_CIPHERTEXT_BYTES,
+    PayloadAttestationData, PayloadHeader, PublicKey, Root, SignedExecutionPayloadEnvelope,
+    SignedPayloadSeal, Slot, TreeHash, get_epoch, get_start_slot,
 };
 
 use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, SyncMode};
@@ -131,6 +132,24 @@ impl Chain {
             self.store.begin_sync(self.store.get_last_number());
         }
         result.err().unwrap_or(ImportOutcome::Imported)
+    }
+
+    /// Hashes to the curve what the builder and the PTC will sign, if the head has the slot of `bid`.
+    pub(crate) fn prepare_reveal_messages(&self, bid: &ExecutionPayloadBid) {
+        let (config, head) = (&self.config, self.get_head());
+        if head.slot != bid.slot {
+            return;
+        }
+        let (beacon_block_root, slot, builder_index) = (head.root, head.slot, bid.builder_index);
+        config.signature_scheme.prepare_message(|| {
+            let payload = Default::default();
+            let envelope = ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root };
+            config.get_signing_root(Domain::Builder, envelope.compute_root(bid.payload_hash))
+        });
+        config.signature_scheme.prepare_message(|| {
+            let data = PayloadAttestationData { beacon_block_root, slot, payload_present: true };
+            config.get_signing_root(Domain::for_ptc_vote(&data), data.tree_hash_root())
+        });
     }
 
     /// `slot` is the one that a message claims for the block `root`.

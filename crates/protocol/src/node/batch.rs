@@ -41,27 +41,21 @@ impl Node {
         self.detect_time_jump(read_clock());
         let (mut votes, mut vote_counts) = (Vec::new(), BTreeMap::<PeerId, usize>::new());
         for event in events.take(MAX_BATCH_EVENT_COUNT) {
-            if let NetworkEvent::Gossip { id, peer, topic, .. } = event {
-                // A payload is assembled from many peers' shards, after its header has been accepted.
-                if self.importer.get_rejected_peers().contains(&peer)
-                    && !matches!(topic, Topic::Payload | Topic::SealedPayload)
-                {
-                    self.commands
-                        .push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
-                    continue;
+            if self.ignore_rejected_sender(&event) {
+                continue;
+            }
+            if let NetworkEvent::Gossip { peer, topic, .. } = event
+                && is_batched(self.config.signature_scheme, topic)
+            {
+                votes.push(event);
+                let vote_count = vote_counts.entry(peer).or_default();
+                *vote_count += 1;
+                // That bounds the time for which one peer's forged votes can delay a block.
+                if *vote_count >= MIN_SIGNATURE_BATCH_COUNT {
+                    vote_counts.clear();
+                    self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
                 }
-                if is_batched(self.config.signature_scheme, topic) {
-                    votes.push(event);
-                    let vote_count = vote_counts.entry(peer).or_default();
-                    *vote_count += 1;
-                    // Forged votes thus cost no more than the peer's accepted messages before them.
-                    let accepted_count = self.accepted_counts.get(&peer).copied().unwrap_or(0);
-                    if *vote_count >= accepted_count.max(MIN_SIGNATURE_BATCH_COUNT) {
-                        vote_counts.clear();
-                        self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
-                    }
-                    continue;
-                }
+                continue;
             }
             vote_counts.clear();
             self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
@@ -72,6 +66,18 @@ impl Node {
             }
         }
         self.handle_votes(votes, &read_clock)
+    }
+
+    /// Returns whether `event` is gossip from a peer that has sent an invalid message, and then ignores it.
+    fn ignore_rejected_sender(&mut self, event: &NetworkEvent) -> bool {
+        let &NetworkEvent::Gossip { id, peer, topic, .. } = event else { return false };
+        // A payload is assembled from many peers' shards, after its header has been accepted.
+        let is_ignored = self.importer.get_rejected_peers().contains(&peer)
+            && !matches!(topic, Topic::Payload | Topic::SealedPayload);
+        if is_ignored {
+            self.commands.push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
+        }
+        is_ignored
     }
 
     /// Handles consecutive gossip events of votes, whose signatures are verified as one batch.
@@ -85,6 +91,11 @@ impl Node {
         }
         let Importer { chain, pools, .. } = &mut self.importer;
         pools.verify_ahead(chain, votes.iter().filter_map(get_gossip), read_clock());
-        votes.into_iter().try_for_each(|event| self.handle_event(event, read_clock()))
+        for event in votes {
+            if !self.ignore_rejected_sender(&event) {
+                self.handle_event(event, read_clock())?;
+            }
+        }
+        Ok(())
     }
 }

@@ -7,15 +7,12 @@ mod step;
 mod submissions;
 mod subscriptions;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_storage::{ChainStore, KeyStore};
-use cassowary_types::p2p::{
-    NetworkCommand, NetworkEvent, PeerId, Refusal, Service, Topic, Verdict,
-};
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 pub use self::rules::check_finalized_rules;
@@ -63,8 +60,6 @@ pub struct Node {
     unsynced_record: Option<(u64, Timestamp)>,
     /// The epoch of the store's pending finality, and since when the node has seen it wait.
     pending_finality: Option<(Epoch, Timestamp)>,
-    /// The accepted gossip messages of each connected peer.
-    accepted_counts: BTreeMap<PeerId, usize>,
     readiness: ReadinessMachine,
     rules: RulesMonitor,
     /// Whether a `Driver` runs the disk jobs. Otherwise each call waits for its own fsyncs.
@@ -113,7 +108,6 @@ impl Node {
             unsynced_payload: None,
             unsynced_record: None,
             pending_finality: None,
-            accepted_counts: BTreeMap::new(),
             has_driver: false,
             precomputed_slot: 0,
             last_poll_time: now,
@@ -232,14 +226,8 @@ impl Node {
         let Some(event) = event else { return Ok(()) };
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
-            NetworkEvent::PeerConnected(peer) => {
-                self.accepted_counts.insert(peer, 0);
-                self.sync.add_peer(peer, now);
-            }
-            NetworkEvent::PeerDisconnected(peer) => {
-                self.accepted_counts.remove(&peer);
-                self.sync.remove_peer(peer, context);
-            }
+            NetworkEvent::PeerConnected(peer) => self.sync.add_peer(peer, now),
+            NetworkEvent::PeerDisconnected(peer) => self.sync.remove_peer(peer, context),
             NetworkEvent::Gossip { id, .. } if self.rules.is_expired() => {
                 context
                     .commands
@@ -248,10 +236,7 @@ impl Node {
             NetworkEvent::Gossip { id, peer, topic, body } => {
                 let verdict =
                     match self.importer.admit(topic, body, Source::Gossip(peer), context)? {
-                        Admission::Accepted => {
-                            self.accepted_counts.entry(peer).and_modify(|count| *count += 1);
-                            Verdict::Accept
-                        }
+                        Admission::Accepted => Verdict::Accept,
                         Admission::Ignored | Admission::Deferred(_) => Verdict::Ignore,
                         Admission::Invalid(reason) => {
                             tracing::warn!(%peer, ?topic, reason, "rejected a gossip message");

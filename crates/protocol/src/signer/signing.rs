@@ -202,6 +202,6 @@ impl Signer {
         signing_root: Root,
     ) -> Signature {
         let secret_keys = validators.into_iter().filter_map(|it| self.keys.get_secret_key(it));
-        self.config.signature_scheme.sign_aggregate(secret_keys, signing_root)
+        self.config.signature_scheme.sign_and_record(secret_keys, signing_root)
     }
 }

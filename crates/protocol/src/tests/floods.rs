@@ -128,9 +128,7 @@ fn collect_verdicts(
 
 #[test]
 fn queued_votes_of_a_rejected_peer_are_not_verified() {
-    for (signature_scheme, expected_count) in
-        [(SignatureScheme::StandIn, 1), (SignatureScheme::Bls, 16)]
-    {
+    for signature_scheme in [SignatureScheme::StandIn, SignatureScheme::Bls] {
         let options =
             GenesisOptions { validator_count: 64, signature_scheme, ..Default::default() };
         let builder = ChainBuilder::with_options(&options);
@@ -145,7 +143,7 @@ fn queued_votes_of_a_rejected_peer_are_not_verified() {
             .chain([build_gossip(1, Topic::Aggregate, &vote)]);
         let verdicts = collect_verdicts(&mut node, now, events);
         let rejected_count = verdicts.iter().filter(|verdict| **verdict == Verdict::Reject).count();
-        assert_eq!(rejected_count, expected_count, "each rejection follows a signature check");
+        assert_eq!(rejected_count, 1, "each rejection follows a signature check");
         assert_eq!(
             (verdicts.len() as u64, verdicts.last()),
             (FLOOD_COUNT + 1, Some(&Verdict::Accept))

@@ -1,13 +1,15 @@
 //! Batch verification of the signatures of queued votes. See `journal/signatures.md`.
 //!
 //! `Pools::verify_ahead` validates each vote up to its signature, which it only collects. The
-//! votes then take the usual path, which finds their results here.
+//! votes then take the usual path, which asks for their results here. After a failure, only the results
+//! that are asked for are searched, so the other votes of a banned peer cost no pairing.
 
 use std::collections::BTreeMap;
 
+use cassowary_state::AggregateBatch;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Root, SignatureBatch, SignatureScheme, Timestamp, ValidatorIndex};
+use cassowary_types::{Root, SignatureScheme, Timestamp, ValidatorIndex};
 
 use super::Pools;
 use super::aggregate::Aggregate;
@@ -24,31 +26,32 @@ pub fn is_batched(scheme: SignatureScheme, topic: Topic) -> bool {
         )
 }
 
-/// The signatures that `verify_ahead` has collected so far.
-struct Collection {
-    batch: SignatureBatch,
-    /// The index in `batch` of each claim.
+/// Checks the signatures of votes.
+pub struct VoteVerifier {
+    /// The signatures of the last `verify_ahead`.
+    batch: AggregateBatch,
+    /// The index in `batch` by the hash of a signature, its message and its signers.
     indices: BTreeMap<Root, usize>,
+    is_collecting: bool,
 }
 
-/// Checks the signatures of votes. A claim is the hash of a signature, its message and its signers.
-#[derive(Default)]
-pub struct VoteVerifier {
-    /// Whether each claim of the last batch is valid.
-    results: BTreeMap<Root, bool>,
-    collection: Option<Collection>,
+impl Default for VoteVerifier {
+    fn default() -> Self {
+        let batch = AggregateBatch::new(SignatureScheme::Bls);
+        Self { batch, indices: BTreeMap::new(), is_collecting: false }
+    }
 }
 
 impl std::fmt::Debug for VoteVerifier {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.results.fmt(formatter)
+        self.indices.fmt(formatter)
     }
 }
 
 impl VoteVerifier {
     /// Returns whether `verify_ahead` is running, during which no message may be applied.
     pub fn is_collecting(&self) -> bool {
-        self.collection.is_some()
+        self.is_collecting
     }
 
     /// Is `is_signed_by`, but returns false during `verify_ahead`, which ends the vote's validation.
@@ -59,31 +62,31 @@ impl VoteVerifier {
         signing_root: Root,
         aggregate: &Aggregate,
     ) -> bool {
-        if self.collection.is_none() && self.results.is_empty() {
+        if !self.is_collecting && self.indices.is_empty() {
             return is_signed_by(chain, members, signing_root, aggregate);
         }
         if !fits_members(aggregate, members) {
             return false;
         }
-        let signers = || aggregate.signers.iter().map(|position| members[position]);
-        let signer_bytes: Vec<u8> = signers().flat_map(ValidatorIndex::to_le_bytes).collect();
-        let claim = hash_parts(&[&aggregate.signature.0.0, &signing_root.0, &signer_bytes]);
-        let Some(Collection { batch, indices }) = &mut self.collection else {
-            let result = self.results.get(&claim).copied();
-            return result.unwrap_or_else(|| is_signed_by(chain, members, signing_root, aggregate));
-        };
-        let index = indices.len();
-        indices.entry(claim).or_insert_with(|| {
-            let signer_keys = chain.get_registry().iter_validator_keys(signers());
-            batch.add(signer_keys, signing_root, &aggregate.signature);
-            index
-        });
-        false
+        let Aggregate { signers, signature } = aggregate;
+        let signer_bytes = Vec::from_iter(signers.iter().map(|it| members[it].to_le_bytes()));
+        let claim = hash_parts(&[&signature.0.0, &signing_root.0, signer_bytes.as_flattened()]);
+        let (batch, registry) = (&mut self.batch, chain.get_registry());
+        if self.is_collecting {
+            let add_claim =
+                || batch.add_aggregate(registry, (members, signers), signing_root, signature);
+            self.indices.entry(claim).or_insert_with(add_claim);
+            return false;
+        }
+        match self.indices.get(&claim) {
+            Some(index) => batch.verify_claim(registry, *index),
+            None => is_signed_by(chain, members, signing_root, aggregate),
+        }
     }
 }
 
 impl Pools {
-    /// Verifies the signatures of the votes among `messages` together, before `handle_gossip` gets
+    /// Makes one batch of the signatures of the votes among `messages`, before `handle_gossip` gets
     /// them. It changes no outcome, only its cost.
     pub fn verify_ahead<'a>(
         &mut self,
@@ -97,31 +100,31 @@ impl Pools {
         }
         let votes = messages.filter(|(topic, _)| is_batched(scheme, *topic));
         let votes: Vec<_> = votes.take(MAX_SIGNATURE_BATCH_COUNT).collect();
-        // A batch of one costs more than a plain check.
         if votes.len() < 2 {
             return;
         }
         self.update_window(chain);
-        let batch = SignatureBatch::new(scheme);
-        self.verifier.collection = Some(Collection { batch, indices: BTreeMap::new() });
+        self.verifier = VoteVerifier { is_collecting: true, ..Default::default() };
         chain.set_read_deferral(true);
         for (topic, bytes) in votes {
             // Any error, also of storage, recurs in `handle_gossip`.
             _ = self.add_message(chain, topic, bytes, now);
         }
         chain.set_read_deferral(false);
-        let Some(Collection { batch, indices }) = self.verifier.collection.take() else { return };
-        let results = batch.verify_each();
+        self.verifier.is_collecting = false;
         metrics::counter!("cassowary_pool_batched_signatures_total")
-            .increment(results.len() as u64);
-        self.verifier.results =
-            indices.into_iter().map(|(claim, index)| (claim, results[index])).collect();
+            .increment(self.verifier.indices.len() as u64);
     }
 }
 
 #[cfg(test)]
 impl VoteVerifier {
-    pub fn count_results(&self, is_valid: bool) -> usize {
-        self.results.values().filter(|result| **result == is_valid).count()
+    pub fn count_results(&mut self, chain: &Chain, is_valid: bool) -> usize {
+        let verify_claim = |index: &usize| self.batch.verify_claim(chain.get_registry(), *index);
+        self.indices.values().map(verify_claim).filter(|result| *result == is_valid).count()
+    }
+
+    pub fn count_checks(&self) -> usize {
+        self.batch.count_checks()
     }
 }

@@ -103,7 +103,7 @@ fn batch_verification_covers_presence_and_consumes_no_request() {
     messages.extend([0..8, 8..16].map(|range| encode_presence(&builder, &chain, range)));
     let gossip = messages.iter().map(|bytes| (Topic::Aggregate, &bytes[..]));
     pools.verify_ahead(&mut chain, gossip.clone(), Timestamp::ZERO);
-    assert_eq!(pools.verifier.count_results(true), 2);
+    assert_eq!(pools.verifier.count_results(&chain, true), 2);
     for (topic, bytes) in gossip {
         assert_eq!(pools.handle_gossip(&mut chain, topic, bytes, Timestamp::ZERO).unwrap(), Accept);
     }

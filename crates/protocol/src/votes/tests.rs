@@ -200,6 +200,19 @@ fn included_vote_for_a_fork_is_pooled_only_if_the_committee_of_that_fork_signed_
 }
 
 #[test]
+fn failed_batch_is_searched_only_for_the_votes_that_are_handled() {
+    let mut fixture = Fixture::with_builder(create_bls_builder(), 1);
+    let sign_seat = |seat| fixture.builder.build_payload_attestation(false, seat..seat + 1);
+    let signature = fixture.builder.build_payload_attestation(true, 0..1).signature;
+    let forge_vote = |seat| PayloadAttestation { signature, ..sign_seat(seat) }.as_ssz_bytes();
+    let messages = Vec::from_iter((0..16).map(forge_vote));
+    let slices = messages.iter().map(|bytes| (Topic::PtcVote, &bytes[..]));
+    fixture.pools.verify_ahead(&mut fixture.chain, slices, fixture.now);
+    assert!(matches!(fixture.submit_bytes(Topic::PtcVote, &messages[0]), Reject(_)));
+    assert_eq!(fixture.pools.verifier.count_checks(), 3);
+}
+
+#[test]
 fn batch_verification_changes_no_outcome() {
     let builder = create_bls_builder();
     let [mut batched, mut single] = [(); 2].map(|()| Fixture::with_builder(builder.clone(), 1));
@@ -226,8 +239,8 @@ fn batch_verification_changes_no_outcome() {
     batched.pools.verify_ahead(&mut batched.chain, slices, batched.now);
     batched.chain.update_head().unwrap();
     assert_eq!(batched.get_view_digest(), view_digest);
-    assert_eq!(batched.pools.verifier.count_results(false), 4);
-    assert!(batched.pools.verifier.count_results(true) > 8);
+    assert_eq!(batched.pools.verifier.count_results(&batched.chain, false), 4);
+    assert!(batched.pools.verifier.count_results(&batched.chain, true) > 8);
     let [outcomes, expected] = [&mut batched, &mut single].map(|fixture| {
         Vec::from_iter(messages.iter().map(|(topic, bytes)| fixture.submit_bytes(*topic, bytes)))
     });
@@ -533,8 +546,8 @@ fn node_gives_each_vote_of_a_batch_its_own_verdict() {
     messages.insert(5, (Topic::Bid, Vec::new()));
     let events = (0..).zip(messages).map(|(id, (topic, bytes))| NetworkEvent::Gossip {
         id: MessageId(id),
-        // A peer is ignored after the batch with its first invalid message.
-        peer: PeerId(Root::repeat_byte(id.clamp(4, 6) as u8)),
+        // A peer is ignored after its first invalid message. Message 4 has the sender of message 2.
+        peer: PeerId(Root::repeat_byte(if id == 4 { 2 } else { id as u8 })),
         topic,
         body: bytes.into(),
     });
@@ -543,6 +556,10 @@ fn node_gives_each_vote_of_a_batch_its_own_verdict() {
         NetworkCommand::ReportVerdict { id, verdict } => Some((id.0, verdict)),
         _ => None,
     });
-    let get_verdict = |id| if [2, 5].contains(&id) { Verdict::Reject } else { Verdict::Accept };
+    let get_verdict = |id| match id {
+        2 | 5 => Verdict::Reject,
+        4 => Verdict::Ignore,
+        _ => Verdict::Accept,
+    };
     assert_eq!(Vec::from_iter(verdicts), Vec::from_iter((0..9).map(|id| (id, get_verdict(id)))));
 }

@@ -34,11 +34,14 @@ pub fn is_signed_by(
     signing_root: Root,
     aggregate: &Aggregate,
 ) -> bool {
-    let signers = aggregate.signers.iter().map(|position| members[position]);
-    let signer_keys = chain.get_registry().iter_validator_keys(signers);
-    let scheme = chain.get_config().signature_scheme;
+    let (scheme, signers) = (chain.get_config().signature_scheme, (members, &aggregate.signers));
     fits_members(aggregate, members)
-        && scheme.fast_aggregate_verify(signer_keys, signing_root, &aggregate.signature)
+        && chain.get_registry().verify_aggregate(
+            scheme,
+            signers,
+            signing_root,
+            &aggregate.signature,
+        )
 }
 
 /// Returns the unverified signers and signature of `attestation`.

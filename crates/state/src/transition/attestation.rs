@@ -33,23 +33,14 @@ pub fn check_attestation<'a>(
     require(has_signer && attestation.fits_committee(members.len()), OperationError::InvalidBits)?;
     let verifier = Verifier { config, check: signature_check.into() };
     let compute_root = || data.tree_hash_root();
-    // A failure falls through, because BLS refuses a term that is the identity.
+    let (domain, signature) = (Domain::for_vote(data), &attestation.signature);
     if !matches!(verifier.check, SignatureCheck::Skipped)
         && let Some(keys) = state.subtract_absent_keys(attestation, config.signature_scheme)
-        && verifier
-            .verify(&keys, Domain::for_vote(data), compute_root, &attestation.signature)
-            .is_ok()
     {
-        return Ok(());
+        return verifier.verify(&keys, domain, compute_root, signature);
     }
-    let signers = attestation.iter_positions().map(|position| members[position]);
-    verifier.verify_validators(
-        &state.registry,
-        signers,
-        Domain::for_vote(data),
-        compute_root,
-        &attestation.signature,
-    )
+    let bits = (attestation.first_position as usize, attestation.aggregation_bits.as_slice());
+    verifier.verify_members(&state.registry, (members, bits), domain, compute_root, signature)
 }
 
 /// Returns those of `signers`, which are committee positions, for whom including a vote with `data`

@@ -53,12 +53,10 @@ pub fn check_payload_attestation<'a>(
     require_field(data.slot == state.fields.latest_block_header.slot, "slot")?;
     require_field(data.beacon_block_root == state.get_latest_block_root(), "beacon_block_root")?;
     require(!attestation.aggregation_bits.is_zero(), OperationError::InvalidBits)?;
-    let seats = state.get_ptc();
-    let signers = iter_set_bits(attestation.aggregation_bits.as_slice()).map(|seat| seats[seat]);
     let verifier = Verifier { config, check: signature_check.into() };
-    verifier.verify_validators(
+    verifier.verify_members(
         &state.registry,
-        signers,
+        (state.get_ptc(), (0, attestation.aggregation_bits.as_slice())),
         Domain::for_ptc_vote(&attestation.data),
         || data.tree_hash_root(),
         &attestation.signature,

@@ -29,9 +29,10 @@ impl BeaconState {
         let is_valid = if seat_count == 0 {
             *signature == verifier.config.signature_scheme.get_empty_signature()
         } else {
-            let indices = seats.clone().map(|seat| self.fields.current_sync_indices[seat]);
+            let bits = (0, aggregate.sync_committee_bits.as_slice());
+            let signers = (&self.fields.current_sync_indices[..], bits);
             let (registry, domain) = (&self.registry, Domain::SyncCommittee);
-            verifier.verify_validators(registry, indices, domain, || parent_root, signature).is_ok()
+            verifier.verify_members(registry, signers, domain, || parent_root, signature).is_ok()
         };
         if !is_valid {
             return Err(BlockError::InvalidSignature("sync_committee_signature"));

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use cassowary_types::*;
 
 use super::operations::require;
-use crate::{OperationError, Registry};
+use crate::{AggregateBatch, OperationError, Registry};
 
 /// When signatures are verified. `true` converts to `Immediate` and `false` to `Skipped`.
 #[derive(Clone, Copy)]
@@ -26,6 +26,8 @@ enum Signers {
     Keys(Vec<PublicKey>),
     /// Registered validators, whose keys are read only by the thread that verifies.
     Validators(Vec<ValidatorIndex>),
+    /// A committee, and positions in it.
+    Members(Vec<ValidatorIndex>, PositionSet),
 }
 
 /// Signers, messages and signatures that have not been verified.
@@ -46,16 +48,20 @@ impl DeferredSignatures {
     }
 
     pub(super) fn verify(&self, registry: &Registry, scheme: SignatureScheme) -> bool {
-        let mut batch = SignatureBatch::new(scheme);
-        let may_be_valid = self.0.iter().all(|(signers, message, signature)| match signers {
-            Signers::Keys(keys) => batch.add(keys, *message, signature),
-            Signers::Validators(indices) => batch.add(
-                registry.iter_validator_keys(indices.iter().copied()),
-                *message,
-                signature,
-            ),
-        });
-        may_be_valid && batch.verify()
+        let mut batch = AggregateBatch::new(scheme);
+        for (signers, message, signature) in &self.0 {
+            match signers {
+                Signers::Keys(keys) => batch.add_keys(keys, *message, signature),
+                Signers::Validators(indices) => {
+                    let keys = registry.iter_validator_keys(indices.iter().copied());
+                    batch.add_keys(keys, *message, signature)
+                }
+                Signers::Members(members, positions) => {
+                    batch.add_aggregate(registry, (members, positions), *message, signature)
+                }
+            };
+        }
+        batch.verify(registry)
     }
 }
 
@@ -89,6 +95,31 @@ impl Verifier<'_> {
             }
         };
         require(is_valid, OperationError::InvalidSignature)
+    }
+
+    /// Like `verify`, with the keys of those `members` whose bit is set. Bit 0 of `bits` stands for
+    /// `first_position`.
+    pub fn verify_members(
+        self,
+        registry: &Registry,
+        (members, (first_position, bits)): (&[ValidatorIndex], (usize, &[u8])),
+        domain: Domain,
+        compute_root: impl FnOnce() -> Root,
+        signature: &Signature,
+    ) -> Result<(), OperationError> {
+        match (self.check, self.config.signature_scheme) {
+            (SignatureCheck::Deferred(signatures), SignatureScheme::Bls) => {
+                let positions = PositionSet::from_bytes(first_position, bits);
+                let message = self.config.get_signing_root(domain, compute_root());
+                let signers = Signers::Members(members.to_vec(), positions);
+                signatures.borrow_mut().0.push((signers, message, *signature));
+                Ok(())
+            }
+            _ => {
+                let indices = iter_set_bits(bits).map(|index| members[first_position + index]);
+                self.verify_validators(registry, indices, domain, compute_root, signature)
+            }
+        }
     }
 
     /// Like `verify`, with the keys of the registered validators `indices`.

@@ -1,11 +1,12 @@
 //! BLS12-381 through `blst`, with keys in G1 and the proof-of-possession ciphersuite.
 
 use alloy_primitives::{U256, uint};
-use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::{MultiPoint, min_pk as curve};
 
+use super::cache::{load_message_point, record_message_point};
+use super::curve::{MessagePoint, is_pairing_equal};
 use super::key_hint::sum_keys;
-use super::{PublicKey, SecretKey, Signature, SignerKey};
+use super::{PublicKey, SecretKey, Signature, SignerKey, VerifiedSignature};
 use crate::Root;
 use crate::hash::hash_parts;
 
@@ -38,17 +39,6 @@ fn sum_scalars<'a>(secret_keys: impl Iterator<Item = &'a SecretKey>) -> Option<c
 fn sign_bytes(scalar: Option<curve::SecretKey>, message: &[u8], tag: &[u8]) -> Signature {
     scalar.map_or_else(get_empty_signature, |scalar| {
         Signature(scalar.sign(message, tag, &[]).compress().into())
-    })
-}
-
-fn verify_bytes(
-    key: Option<curve::PublicKey>,
-    message: &[u8],
-    tag: &[u8],
-    signature: &Signature,
-) -> bool {
-    key.zip(validate_signature(signature)).is_some_and(|(key, signature)| {
-        signature.verify(false, message, tag, &[], &key, false) == BLST_SUCCESS
     })
 }
 
@@ -93,7 +83,9 @@ pub fn prove_possession(secret_key: &SecretKey) -> Signature {
 }
 
 pub fn verify_possession(key: &PublicKey, proof: &Signature) -> bool {
-    verify_bytes(validate_key(key), key.0.as_slice(), POSSESSION_TAG, proof)
+    validate_key(key).zip(validate_signature(proof)).is_some_and(|(point, proof)| {
+        is_pairing_equal([(point, MessagePoint::compute(key.0.as_slice(), POSSESSION_TAG))], proof)
+    })
 }
 
 pub fn sign_aggregate<'a>(
@@ -104,21 +96,33 @@ pub fn sign_aggregate<'a>(
     sign_bytes(sum_scalars(secret_keys), message.as_slice(), SIGNATURE_TAG)
 }
 
-pub fn fast_aggregate_verify(
-    keys: impl Iterator<Item: SignerKey>,
+/// The cache gets the key that the scalar itself has, so a wrong secret key still fails a later check.
+pub fn sign_and_record<'a>(
+    secret_keys: impl Iterator<Item = &'a SecretKey>,
     message: Root,
-    signature: &Signature,
-) -> bool {
-    verify_bytes(sum_keys(keys), message.as_slice(), SIGNATURE_TAG, signature)
+) -> Signature {
+    sum_scalars(secret_keys).map_or_else(get_empty_signature, |scalar| {
+        let point = prepare_message(message).sign(&scalar);
+        VerifiedSignature { key: scalar.sk_to_pk(), message, point }.record()
+    })
+}
+
+pub(super) fn prepare_message(message: Root) -> MessagePoint {
+    let point = load_message_point(message);
+    record_message_point(message, point);
+    point
 }
 
 pub fn aggregate<'a>(signatures: impl Iterator<Item = &'a Signature>) -> Option<Signature> {
-    let decompress = |signature: &Signature| curve::Signature::uncompress(&signature.0.0).ok();
-    let mut sum = curve::AggregateSignature::from_signature(&decompress(&get_empty_signature())?);
-    for signature in signatures {
-        sum.add_signature(&decompress(signature)?, false).ok()?;
-    }
-    Some(Signature(sum.to_signature().compress().into()))
+    let decompress = |signature: &Signature| match VerifiedSignature::find(signature) {
+        Some(verified) => Some(verified.point),
+        None => curve::Signature::uncompress(&signature.0.0).ok(),
+    };
+    let points: Vec<_> = signatures.map(decompress).collect::<Option<_>>()?;
+    Some(match points.is_empty() {
+        true => get_empty_signature(),
+        false => Signature(points.add().to_signature().compress().into()),
+    })
 }
 
 pub fn aggregate_keys(keys: impl Iterator<Item: SignerKey>) -> Option<PublicKey> {

@@ -3,105 +3,118 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blst::BLST_ERROR::BLST_SUCCESS;
-use blst::{MultiPoint, Pairing, blst_fp12, blst_p1_affine, blst_p2_affine, min_pk as curve};
+use blst::{MultiPoint, min_pk as curve};
 
-use super::bls::{SIGNATURE_TAG, validate_signature};
-use super::key_hint::sum_keys;
-use super::{Signature, SignerKey};
+use super::cache::{VerifiedSignature, load_message_point, record_message_point};
+use super::curve::{MessagePoint, is_pairing_equal};
 use crate::Root;
-use crate::hash::hash_parts;
 
-/// A sender can search for a favourable batch offline, so the 64 bits that suffice for secret
-/// coefficients do not.
-const COEFFICIENT_BYTES: usize = 16;
-const COEFFICIENT_BITS: usize = 8 * COEFFICIENT_BYTES;
-/// A failed range is split in this many parts. If every signature is invalid, the search takes a
+/// A failed range is split in this many parts. If every signature is invalid, finding all takes a
 /// third more checks than there are signatures.
 const SEARCH_FANOUT: usize = 4;
 
+/// A signature in the subgroup and a key, neither of which is infinity.
+pub(super) struct Claim {
+    pub key: curve::PublicKey,
+    pub message: Root,
+    pub point: curve::Signature,
+}
+
 #[derive(Default)]
-pub struct Batch {
-    keys_and_messages: Vec<(curve::PublicKey, Root)>,
-    signatures: Vec<curve::Signature>,
-    /// The hash of every key, message and signature. It seeds the coefficients (Fiat-Shamir), so
-    /// nobody knows them before the whole batch is fixed, and no random number generator is needed.
-    transcript: Root,
+pub(super) struct Batch {
+    claims: Vec<Claim>,
+    message_points: BTreeMap<Root, MessagePoint>,
+    /// Whether all claims are valid, by the start and the end of each range that has been checked.
+    results: BTreeMap<(usize, usize), bool>,
+    /// Whether valid claims stay out of the cache.
+    pub is_uncached: bool,
+}
+
+/// Returns the sum of `points` times `coefficients`, of which there are as many.
+fn combine_points<Point: Copy>(
+    points: &[Point],
+    coefficients: &[u64],
+    to_affine: fn(&<[Point] as MultiPoint>::Output) -> Point,
+) -> Point
+where
+    [Point]: MultiPoint,
+{
+    if coefficients == [1] {
+        return points[0];
+    }
+    let bytes = Vec::from_iter(coefficients.iter().flat_map(|it| it.to_le_bytes()));
+    to_affine(&points.mult(&bytes, u64::BITS as usize))
 }
 
 impl Batch {
-    /// Returns `None` if a key or the signature is not a valid point.
-    pub fn add(
-        &mut self,
-        keys: impl Iterator<Item: SignerKey>,
-        message: Root,
-        signature: &Signature,
-    ) -> Option<()> {
-        let (key, point) = (sum_keys(keys)?, validate_signature(signature)?);
-        // Keys that cancel each other must not vanish in the sum of their message's keys.
-        if key == curve::PublicKey::default() {
-            return None;
-        }
-        self.transcript =
-            hash_parts(&[&self.transcript.0, &key.compress(), &message.0, &signature.0.0]);
-        self.keys_and_messages.push((key, message));
-        self.signatures.push(point);
-        Some(())
+    /// Returns the index of `claim`.
+    pub fn add(&mut self, claim: Claim) -> usize {
+        self.claims.push(claim);
+        self.claims.len() - 1
     }
 
-    pub fn verify(&self) -> bool {
-        self.verify_range(0..self.signatures.len())
+    pub fn count_checks(&self) -> usize {
+        self.results.len()
     }
 
-    /// Returns the indices of the invalid signatures, in increasing order.
-    pub fn find_invalid_indices(&self) -> Vec<usize> {
-        let mut invalid_indices = Vec::new();
-        self.search_range(0..self.signatures.len(), &mut invalid_indices);
-        invalid_indices
+    pub fn verify_all(&mut self) -> bool {
+        self.claims.is_empty() || self.verify_range(0..self.claims.len())
     }
 
-    fn search_range(&self, range: Range<usize>, invalid_indices: &mut Vec<usize>) {
-        if self.verify_range(range.clone()) {
-            return;
+    /// Checks ever smaller ranges around the claim at `index`, from the whole batch on, until one is valid.
+    pub fn verify_claim(&mut self, index: usize) -> Option<VerifiedSignature> {
+        let mut range = 0..self.claims.len();
+        while !self.verify_range(range.clone()) {
+            if range.len() == 1 {
+                return None;
+            }
+            let part_length = range.len().div_ceil(SEARCH_FANOUT);
+            let start = index - (index - range.start) % part_length;
+            range = start..range.end.min(start + part_length);
         }
-        if range.len() == 1 {
-            return invalid_indices.push(range.start);
+        let Claim { key, message, point } = self.claims[index];
+        Some(VerifiedSignature { key, message, point })
+    }
+
+    fn verify_range(&mut self, range: Range<usize>) -> bool {
+        if let Some(is_valid) = self.results.get(&(range.start, range.end)) {
+            return *is_valid;
         }
-        let part_length = range.len().div_ceil(SEARCH_FANOUT);
-        for start in range.clone().step_by(part_length) {
-            self.search_range(start..range.end.min(start + part_length), invalid_indices);
+        let is_valid = self.check_combination(range.clone());
+        self.results.insert((range.start, range.end), is_valid);
+        if is_valid && !self.is_uncached {
+            for &Claim { key, message, point } in &self.claims[range] {
+                VerifiedSignature { key, message, point }.record();
+                record_message_point(message, self.message_points[&message]);
+            }
         }
+        is_valid
     }
 
     /// Checks that the product of `e(c_i * key_i, H(message_i))` is `e(G, sum of c_i * signature_i)`.
-    /// The keys of one message share a hash to the curve and a Miller loop.
-    fn verify_range(&self, range: Range<usize>) -> bool {
-        if range.is_empty() {
-            return true;
+    /// The keys of one message share a pairing.
+    fn check_combination(&mut self, range: Range<usize>) -> bool {
+        let claims = &self.claims[range];
+        // They come from the system's entropy, after the claims are fixed, so an invalid range passes with
+        // probability 2^-64. An error in the first claim can cancel only against one in another.
+        let random_coefficients = std::iter::repeat_with(rand::random::<u64>);
+        let coefficients =
+            Vec::from_iter([1].into_iter().chain(random_coefficients).take(claims.len()));
+        let mut keys_by_message = BTreeMap::<Root, (Vec<_>, Vec<_>)>::new();
+        for (claim, coefficient) in claims.iter().zip(&coefficients) {
+            let (keys, key_coefficients) = keys_by_message.entry(claim.message).or_default();
+            keys.push(claim.key);
+            key_coefficients.push(*coefficient);
         }
-        let mut coefficients = Vec::with_capacity(range.len() * COEFFICIENT_BYTES);
-        let mut terms_by_message = BTreeMap::<Root, (Vec<_>, Vec<u8>)>::new();
-        for index in range.clone() {
-            let digest = hash_parts(&[&self.transcript.0, &(index as u64).to_le_bytes()]);
-            let (key, message) = self.keys_and_messages[index];
-            let (keys, key_coefficients) = terms_by_message.entry(message).or_default();
-            keys.push(key);
-            key_coefficients.extend_from_slice(&digest[..COEFFICIENT_BYTES]);
-            coefficients.extend_from_slice(&digest[..COEFFICIENT_BYTES]);
-        }
-        let mut pairing = Pairing::new(true, SIGNATURE_TAG);
-        for (message, (keys, key_coefficients)) in terms_by_message {
-            let key = keys.mult(&key_coefficients, COEFFICIENT_BITS).to_public_key();
-            // `&()` passes no signature: one multi-scalar multiplication of all of them is faster.
-            let key = blst_p1_affine::from(key);
-            if pairing.aggregate(&key, false, &(), false, &message.0, &[]) != BLST_SUCCESS {
-                return false;
-            }
-        }
-        pairing.commit();
-        let signature = self.signatures[range].mult(&coefficients, COEFFICIENT_BITS).to_signature();
-        let mut signature_pairing = blst_fp12::default();
-        Pairing::aggregated(&mut signature_pairing, &blst_p2_affine::from(signature));
-        pairing.finalverify(Some(&signature_pairing))
+        let terms = keys_by_message.into_iter().map(|(message, (keys, key_coefficients))| {
+            let point =
+                self.message_points.entry(message).or_insert_with(|| load_message_point(message));
+            (combine_points(&keys, &key_coefficients, curve::PublicKey::from_aggregate), *point)
+        });
+        let points = Vec::from_iter(claims.iter().map(|claim| claim.point));
+        is_pairing_equal(
+            terms,
+            combine_points(&points, &coefficients, curve::Signature::from_aggregate),
+        )
     }
 }

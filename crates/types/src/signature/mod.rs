@@ -3,6 +3,10 @@
 mod batch;
 mod bls;
 mod bls_batch;
+mod cache;
+#[cfg(test)]
+mod cache_tests;
+mod curve;
 mod key_hint;
 mod stand_in;
 #[cfg(test)]
@@ -12,6 +16,7 @@ use alloy_primitives::FixedBytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::SignatureBatch;
+pub use self::cache::VerifiedSignature;
 pub use self::key_hint::{KEY_HINT_BYTES, KeyHint, SignerKey};
 pub use self::stand_in::StandInKeySum;
 use crate::Root;
@@ -149,6 +154,25 @@ impl SignatureScheme {
         dispatch!(self, sign_aggregate(secret_keys.into_iter(), message))
     }
 
+    /// Is `sign_aggregate` for a signature that this process will verify, which then needs no pairing.
+    pub fn sign_and_record<'a>(
+        self,
+        secret_keys: impl IntoIterator<Item = &'a SecretKey>,
+        message: Root,
+    ) -> Signature {
+        match self {
+            Self::StandIn => self.sign_aggregate(secret_keys, message),
+            Self::Bls => bls::sign_and_record(secret_keys.into_iter(), message),
+        }
+    }
+
+    /// Does the part of signing or verifying a message that needs no signature. Only BLS has one.
+    pub fn prepare_message(self, compute_message: impl FnOnce() -> Root) {
+        if self == Self::Bls {
+            bls::prepare_message(compute_message());
+        }
+    }
+
     pub fn verify(self, key: &PublicKey, message: Root, signature: &Signature) -> bool {
         self.fast_aggregate_verify([key], message, signature)
     }
@@ -161,13 +185,20 @@ impl SignatureScheme {
         signature: &Signature,
     ) -> bool {
         let mut keys = keys.into_iter().peekable();
-        keys.peek().is_some() && dispatch!(self, fast_aggregate_verify(keys, message, signature))
+        if self == Self::StandIn {
+            return keys.peek().is_some()
+                && stand_in::fast_aggregate_verify(keys, message, signature);
+        }
+        let mut batch = SignatureBatch::new(self);
+        batch.add(keys, message, signature);
+        batch.verify()
     }
 
-    /// Returns whether every set is valid.
+    /// Returns whether every set is valid. It adds nothing to the cache.
     pub fn verify_batch(self, sets: &[SignatureSet]) -> bool {
-        let mut batch = SignatureBatch::new(self);
-        sets.iter().all(|set| batch.add([&set.key], set.message, &set.signature)) && batch.verify()
+        let mut batch = SignatureBatch::new_uncached(self);
+        sets.iter().for_each(|set| _ = batch.add([&set.key], set.message, &set.signature));
+        batch.verify()
     }
 
     /// Returns the sum of `signatures`, or `None` if one is not a valid encoding. The sum of no

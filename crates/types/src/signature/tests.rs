@@ -114,7 +114,7 @@ fn bls_rejects_keys_that_sum_to_infinity() {
     for signature in [scheme.get_empty_signature(), valid.signature] {
         assert!(!scheme.fast_aggregate_verify(&keys, valid.message, &signature));
         let mut batch = SignatureBatch::new(scheme);
-        assert!(batch.add([&valid.key], valid.message, &valid.signature));
+        batch.add([&valid.key], valid.message, &valid.signature);
         batch.add(&keys, valid.message, &signature);
         assert!(!batch.verify());
         assert_eq!(batch.verify_each(), [true, false]);
