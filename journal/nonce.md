@@ -48,6 +48,9 @@ a slot to every peer and relayed none. The table has the time from a reboot to t
 | Are honest too | 0.67 | 1.20 | 413 KiB |
 | Relay nothing | 0.64 | 1.22 | 250 KiB |
 | Flood digests and receipts | 0.64 | 1.22 | 633 KiB |
+| Relay at once, with paths near the limit | 0.64 | 1.22 | 467 KiB |
+
+The model's graph has so many routes that its test also passes without the penalty for long paths; a test of three relays covers that. Without the check of the nonce, 4 of 12 seeds of `replay` fail.
 
 The model has blocks. Nominations and presence ran only on the simulator's up to 11 hosts, and on a few processes.
 

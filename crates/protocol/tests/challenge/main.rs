@@ -7,8 +7,10 @@ mod model;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cassowary_protocol::readiness::challenge::{ChallengeMessage, ChallengeRelay};
+use cassowary_protocol::readiness::challenge::{ChallengeMessage, ChallengeRelay, Receipt};
+use cassowary_protocol::readiness::limits::MAX_RECEIPT_PATH_LENGTH;
 use cassowary_state::ChainBuilder;
+use cassowary_types::hash::hash_pair;
 use cassowary_types::p2p::{NetworkCommand, PeerId};
 use cassowary_types::{Decode, Encode, Root};
 
@@ -70,6 +72,30 @@ fn receipt_with_any_changed_bit_proves_nothing() {
     }
     relay.handle_message(PEER, &body).unwrap();
     assert_eq!(relay.find_nonce_time(root, Duration::ZERO), Some(Duration::ZERO));
+}
+
+/// The root depends on two digests of the relay: on the later one through a path that leaves no room for another hop.
+#[test]
+fn long_path_with_a_newer_nonce_does_not_displace_a_short_one() {
+    let [mut waiting, mut relay] = [1, 2].map(create_relay);
+    relay.handle_message(PEER, &take_message(&mut waiting, Duration::ZERO)).unwrap();
+    let (tick_duration, padding) =
+        (SLOT_DURATION / 12, vec![Root::ZERO; MAX_RECEIPT_PATH_LENGTH - 1]);
+    let [older, newer] = [Duration::ZERO, tick_duration].map(|time| {
+        take_message(&mut relay, time);
+        relay.get_digest()
+    });
+    let padded = padding.iter().fold(newer, |root, zero| hash_pair(*zero, root));
+    let root = hash_pair(older.min(padded), older.max(padded));
+    let receipts = vec![
+        Receipt { digest: older, path: vec![padded] },
+        Receipt { digest: newer, path: [padding, vec![older]].concat() },
+    ];
+    [&mut waiting, &mut relay].into_iter().for_each(|relay| relay.add_subject(root, root));
+    let message = ChallengeMessage { receipts, ..ChallengeMessage::default() };
+    relay.handle_message(PEER, &message.as_ssz_bytes()).unwrap();
+    waiting.handle_message(PEER, &take_message(&mut relay, 2 * tick_duration)).unwrap();
+    assert_eq!(waiting.find_nonce_time(root, Duration::ZERO), Some(Duration::ZERO));
 }
 
 #[test]
