@@ -32,3 +32,14 @@ pub fn read_password_file(path: &Path) -> anyhow::Result<Password> {
     (read_text_file(path, MAX_PASSWORD_BYTES).and_then(|text| Ok(Password::from_file_text(&text)?)))
         .with_context(|| format!("cannot read the password file {}", path.display()))
 }
+
+/// Like `read_password_file`, for a password to encrypt with. Nobody who later types it would know of an outer space.
+pub fn read_new_password_file(path: &Path) -> anyhow::Result<Password> {
+    let password = read_password_file(path)?;
+    ensure!(
+        !password.has_outer_space(),
+        "the password in {} begins or ends with a space; remove it",
+        path.display()
+    );
+    Ok(password)
+}

@@ -1,5 +1,5 @@
 //! The files in which staking tools exchange keys and their signing histories: EIP-2335 keystores and EIP-3076
-//! interchange files. The crate does no I/O. See `docs/keys.md`.
+//! interchange files. The crate does no I/O. See `docs/validators.md`.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 mod encryption;

@@ -39,7 +39,7 @@ impl Password {
         self.0.as_bytes()
     }
 
-    pub(crate) fn has_outer_space(&self) -> bool {
+    pub fn has_outer_space(&self) -> bool {
         self.0.trim() != *self.0
     }
 }

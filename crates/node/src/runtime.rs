@@ -100,7 +100,7 @@ fn log_start(config: &NetworkConfig, network: &Network, api_address: SocketAddr,
     tracing::info!(
         listen = network.get_identity().listen_address.as_ref().map(tracing::field::display),
         api = %api_address,
-        validator_count = keys.get_keys().len(),
+        validator_count = keys.validators.iter_keys().count(),
         signatures = %config.signature_scheme,
         "started the node"
     );
@@ -125,7 +125,10 @@ fn create_api_context(
     keys: &KeyStore,
     metrics: PrometheusHandle,
 ) -> (ApiContext, ApiChannels) {
-    let status = ChainStatus::create_waiting(chain_store.get_finalized(), keys.get_keys().len());
+    let status = ChainStatus::create_waiting(
+        chain_store.get_finalized(),
+        keys.validators.iter_keys().count(),
+    );
     let chain_status = Arc::new(ArcSwap::from_pointee(status));
     let (event_sender, events) = create_event_queue(MAX_PENDING_EVENT_COUNT);
     let (queries, query_receiver) = mpsc::channel(MAX_PENDING_QUERY_COUNT);

@@ -1,4 +1,4 @@
-//! The Keymanager API's keystore and exit routes, on a listener of their own and behind a token. See `docs/keys.md`.
+//! The Keymanager API's keystore and exit routes, on a listener of their own and behind a token. See `docs/validators.md`.
 
 mod key_changes;
 

@@ -81,6 +81,8 @@ async fn bad_input_is_named_and_imports_no_key() {
         assert!(log.contains(expected), "{options}: {log}");
         assert!(!workspace.get_path("target/validator_keys.json").exists());
     }
+    let export = format!("keys export {SOURCE} --keystores new --password-file wrong");
+    assert!(workspace.run_to_failure(&export).await.contains("ends with a space; remove it"));
     let log =
         workspace.run_to_failure(&format!("keys export {SOURCE} --interchange password")).await;
     assert!(log.contains("not an EIP-3076 interchange file"), "{log}");

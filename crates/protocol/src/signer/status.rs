@@ -38,7 +38,7 @@ impl KeyList {
 pub enum NotSigningReason {
     #[error(
         "another node signed for validator {validator_index} in slot {slot}; the affected \
-         keys sign nothing until this node is restarted: run each key on one node only"
+         keys sign nothing until a restart or a new import: run each key on one node only"
     )]
     DuplicateKeys { validator_index: ValidatorIndex, slot: Slot },
     #[error("the node has no connection to its signer; the log has the cause")]
@@ -61,7 +61,9 @@ pub enum NotSigningReason {
          docs/operating.md for `cassowary keys accept-copy`"
     )]
     Fence { source_epoch: Epoch },
-    #[error("the keys have no signing record; signing resumes in epoch {resume_epoch}")]
+    #[error(
+        "the keys are new here, or have no signing record; signing resumes in epoch {resume_epoch}"
+    )]
     NoSigningRecord { resume_epoch: Epoch },
     #[error(
         "the signing record has a vote for a future epoch; check the clock; votes resume in epoch \

@@ -6,7 +6,7 @@ use cassowary_keystore::Password;
 
 use super::DirectoryArguments;
 use super::directory::LockedDirectory;
-use crate::password_file::{KeysPassword, read_password_file};
+use crate::password_file::{KeysPassword, read_new_password_file, read_password_file};
 
 #[derive(clap::Args)]
 pub struct EncryptArguments {
@@ -42,7 +42,7 @@ fn change_password(
 
 pub fn encrypt_keys(arguments: EncryptArguments) -> anyhow::Result<()> {
     let EncryptArguments { directory, new_password_file, keys_password } = arguments;
-    let new_password = Some(read_password_file(&new_password_file)?);
+    let new_password = Some(read_new_password_file(&new_password_file)?);
     let key_count = change_password(&directory, keys_password.read_password()?, new_password)?;
     println!("encrypted {key_count} keys; their node or signer now needs --keys-password-file");
     Ok(())

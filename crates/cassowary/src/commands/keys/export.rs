@@ -17,7 +17,7 @@ use super::DirectoryArguments;
 use super::directory::{LockedDirectory, require_key_file};
 use super::import::read_interchange;
 use crate::commands::wallet::parse_public_key;
-use crate::password_file::{KeysPassword, read_password_file};
+use crate::password_file::{KeysPassword, read_new_password_file};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -114,7 +114,7 @@ fn write_interchange(
 }
 
 pub fn export_keys(arguments: Arguments) -> anyhow::Result<()> {
-    let password = arguments.password_file.as_deref().map(read_password_file).transpose()?;
+    let password = arguments.password_file.as_deref().map(read_new_password_file).transpose()?;
     let keystore_output = arguments.keystores.as_deref().zip(password.as_ref());
     let write_keystores = |keys: &[_]| {
         keystore_output.map_or(Ok(()), |(path, password)| write_keystores(path, keys, password))
