@@ -86,6 +86,8 @@ pub enum Family {
     Replay,
     /// A client reads blocks and payloads from a joiner without a share, among identities that pose as holders.
     Reads,
+    /// Running nodes delete keys and import them again, among rollbacks, partitions and pauses.
+    KeyChanges,
 }
 
 impl Family {

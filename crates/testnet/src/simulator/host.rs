@@ -25,6 +25,7 @@ use super::damage::damage_random_file;
 use super::endpoint::create_core_config;
 use super::fixture::{Fixture, KEY_SEED};
 use super::forger::serve_forgeries;
+use super::key_changes::reimport_keys;
 use super::network::{Event, Input, Network};
 use super::process::{Environment, NodeProcess, derive_key_entries};
 use super::scenario::{Crash, Directory, DiskKind, Fault, HostIndex, Role, Scenario};
@@ -283,6 +284,12 @@ impl Host {
 
     pub fn set_clock(&mut self, offset_ms: i64, world: &mut World) -> Result<()> {
         self.clock_offset_ms = offset_ms;
+        self.handle_input(Input::Wake, world)
+    }
+
+    pub fn reimport_keys(&mut self, has_history: bool, world: &mut World) -> Result<()> {
+        let result = reimport_keys(self, has_history, world);
+        self.handle_result(result, world)?;
         self.handle_input(Input::Wake, world)
     }
 

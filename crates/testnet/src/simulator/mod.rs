@@ -14,6 +14,7 @@ mod forger;
 mod generator;
 mod host;
 mod join;
+mod key_changes;
 mod keyless_attacker;
 mod ledger;
 mod network;

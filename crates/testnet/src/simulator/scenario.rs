@@ -200,6 +200,11 @@ pub enum Fault {
     Damage(HostIndex, DiskKind),
     Crash(HostIndex, Crash),
     Start(HostIndex),
+    /// Deletes some keys of a running host, and imports them again.
+    Reimport {
+        host: HostIndex,
+        has_history: bool,
+    },
     /// Gives the host a `Reader`. It then keeps no payload, and every other host announces all of them.
     Read(HostIndex),
     /// Restarts the host with the fixture's schedule. Until then it has none.

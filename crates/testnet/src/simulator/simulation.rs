@@ -232,6 +232,9 @@ impl<'a> Simulation<'a> {
             Fault::Backup(host) => hosts[host].take_backup(world),
             Fault::Crash(host, crash) => hosts[host].schedule_crash(crash, world),
             Fault::Start(host) => hosts[host].start_process(world)?,
+            Fault::Reimport { host, has_history } => {
+                hosts[host].reimport_keys(has_history, world)?
+            }
             Fault::Read(host) => self.reader = Some(Reader::new(host)),
             Fault::InstallSchedule(host) => hosts[host].install_schedule(world),
             Fault::Replay { host, duration, victims } => {

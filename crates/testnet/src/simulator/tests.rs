@@ -345,6 +345,11 @@ fn moved_keys_sign_nothing_slashable_and_resume() {
 }
 
 #[test]
+fn deleted_keys_get_a_complete_history_and_resume_after_an_import() {
+    check_seeds(Family::KeyChanges, 0..2, "key_imports old_keys_directories");
+}
+
+#[test]
 fn every_validator_resumes_after_signing_records_are_lost() {
     check_seeds(Family::LostRecords, 0..3, "lost_keys_directories removed_keys");
 }

@@ -154,6 +154,27 @@ impl SignatureChecker {
         self.votes[validator as usize].last().is_some_and(|(vote, _)| vote.slot >= slot)
     }
 
+    /// Fails unless the bounds of an exported history cover each block and vote that `validator` has published.
+    pub fn check_history(
+        &self,
+        validator: ValidatorIndex,
+        block_slot: Option<Slot>,
+        vote_epochs: Option<(Epoch, Epoch)>,
+    ) -> Result<()> {
+        let (source_epoch, target_epoch) = vote_epochs.unzip();
+        let mut blocks =
+            self.state_roots.keys().filter(|(_, proposer)| *proposer == u64::from(validator));
+        let covers_vote = |(vote, _): &(AttestationData, _)| {
+            Some(vote.source.epoch) <= source_epoch && Some(vote.target.epoch) <= target_epoch
+        };
+        ensure!(
+            blocks.all(|(slot, _)| Some(*slot) <= block_slot)
+                && self.votes[validator as usize].iter().all(covers_vote),
+            "validator {validator} has signed beyond its exported history {block_slot:?}, {vote_epochs:?}"
+        );
+        Ok(())
+    }
+
     pub fn take_has_signed(&mut self, host: HostIndex) -> bool {
         std::mem::take(&mut self.activities[host].has_signed)
     }

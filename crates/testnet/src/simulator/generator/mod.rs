@@ -147,7 +147,9 @@ impl Generator {
         let fault_epoch_count = match family {
             Family::LongPartition => random.random_range(3..=5),
             Family::Publishing => 2,
-            Family::Rollback | Family::Byzantine | Family::Mixed => random.random_range(2..=3),
+            Family::Rollback | Family::Byzantine | Family::Mixed | Family::KeyChanges => {
+                random.random_range(2..=3)
+            }
             Family::Baseline | Family::Balancing | Family::ExAnte | Family::Flapping => 8,
             Family::Join if fixture == FixtureKind::Long && random.random_ratio(1, 4) => {
                 PERIOD_BOUNDARY_JOIN_EPOCHS
@@ -234,6 +236,7 @@ impl Generator {
             Family::Signer => self.add_signer_faults(),
             Family::SignerFailover => self.add_signer_failovers(),
             Family::Reads => self.add_reader(),
+            Family::KeyChanges => self.add_key_changes(),
             Family::HostileSeals => self.add_interval(
                 whole_run,
                 Fault::Reveal(RevealPolicy::HostileSeals),
@@ -443,6 +446,24 @@ impl Generator {
             generator.scenario.faults.push((interval.0, Fault::Crash(host, crash)));
         });
         self.repeat_fault(2, |generator, interval| generator.add_crash(interval, &directories));
+    }
+
+    /// Some follow a restart by a few slots, when the record is not yet fenced.
+    fn add_key_changes(&mut self) {
+        self.add_rollbacks();
+        self.repeat_fault(1, Self::add_partition);
+        self.repeat_fault(2, Self::add_pause);
+        let restarts = self.scenario.faults.iter().filter_map(|(time, fault)| match fault {
+            Fault::Crash(host, crash) => Some((*time + crash.downtime, *host)),
+            _ => None,
+        });
+        let mut changes = Vec::from_iter(restarts);
+        changes.extend((0..4).map(|_| (self.draw_duration(self.get_end_time()), self.draw_host())));
+        for (time, host) in changes {
+            let time = self.get_end_time().min(time + self.draw_duration(convert_slots(4)));
+            let has_history = self.random.random_ratio(3, 4);
+            self.scenario.faults.push((time, Fault::Reimport { host, has_history }));
+        }
     }
 
     /// The first host keeps an intact copy.
