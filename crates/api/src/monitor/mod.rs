@@ -28,6 +28,8 @@ use crate::server::Server;
 
 /// The twelfth of each slot at which the monitor runs. The slot's block and payload have passed by then.
 const UPDATE_TWELFTHS: u32 = 9;
+/// A ranking visits every local validator, so a node with more of them renews it less often, and at least in each epoch.
+const RANKED_VALIDATORS_PER_SLOT: usize = 1024;
 
 struct ServedChain<'a> {
     server: &'a Server,
@@ -67,12 +69,14 @@ struct Follower {
 }
 
 /// The node's validators as of the last update.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LocalValidators {
     pub totals: DutyCounts,
+    /// The head's slot for the other fields.
+    slot: Slot,
     pub total_balance: Gwei,
     /// First the duplicates, and then in decreasing order of missed duties.
-    pub ranking: Vec<(ValidatorIndex, DutyCounts)>,
+    pub ranking: Arc<Vec<(ValidatorIndex, DutyCounts)>>,
     pub key_list: Arc<KeyList>,
     /// The balances of the first `MAX_LABELLED_VALIDATOR_COUNT` of `ranking`.
     first_balances: Vec<Gwei>,
@@ -131,10 +135,18 @@ impl Monitor {
         if !follower.key_list.indices.is_empty() {
             follower.counter.count_duties(&chain, &follower.rewards);
         }
-        server
-            .monitor
-            .validators
-            .store(Arc::new(follower.summarize_validators(&snapshot.head_state)));
+        let previous = server.monitor.validators.load_full();
+        let interval = (follower.key_list.indices.len() / RANKED_VALIDATORS_PER_SLOT) as Slot;
+        let is_current = Arc::ptr_eq(&previous.key_list, &follower.key_list)
+            && snapshot.head.slot.abs_diff(previous.slot) < interval.min(SLOTS_PER_EPOCH);
+        let validators = match is_current {
+            true => LocalValidators {
+                totals: follower.counter.totals,
+                ..LocalValidators::clone(&previous)
+            },
+            false => follower.summarize_validators(&snapshot.head_state),
+        };
+        server.monitor.validators.store(Arc::new(validators));
     }
 }
 
@@ -144,7 +156,7 @@ impl Follower {
         let get_balance = |index: &ValidatorIndex| state.get_balance((*index).into()).unwrap_or(0);
         let mut ranking =
             Vec::from_iter(counter.iter_counts().map(|(index, counts)| (index, *counts)));
-        ranking.sort_by_key(|(index, counts)| {
+        ranking.sort_by_cached_key(|(index, counts)| {
             Reverse((
                 key_list.duplicate_indices.binary_search(index).is_ok(),
                 counts.count_missed_duties(),
@@ -156,7 +168,8 @@ impl Follower {
             total_balance: key_list.indices.iter().map(get_balance).sum(),
             first_balances: first_entries.map(|(index, _)| get_balance(index)).collect(),
             key_list: key_list.clone(),
-            ranking,
+            slot: state.get_slot(),
+            ranking: ranking.into(),
         }
     }
 }
