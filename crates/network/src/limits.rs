@@ -124,8 +124,6 @@ pub const MAX_INBOUND_REQUESTS_PER_PEER: usize = 2 * MAX_OUTBOUND_REQUESTS_PER_P
 pub const MAX_INBOUND_REQUESTS: usize = 512;
 /// Responses up to this size are bounded by their count and need no byte budget.
 pub const SMALL_RESPONSE_BYTES: usize = 64 * KIB;
-/// Finalized blocks bypass the upload limit while a peer's `TransferAccount::joining_bytes` are within this.
-pub const MAX_CATCH_UP_BYTES: usize = 4 * MIB;
 pub const MAX_RECEIVING_BYTES: usize = 96 * MIB;
 pub const MAX_SERVING_BYTES_PER_PEER: usize = 16 * MIB;
 pub const MAX_SERVING_BYTES: usize = 64 * MIB;

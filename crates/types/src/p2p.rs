@@ -212,6 +212,9 @@ pub enum NetworkCommand {
     Request(OutboundRequest),
     /// Ends a request in flight and frees its buffer. Its response may already be on its way.
     CancelRequest(RequestId),
+    /// Precedes the `Respond` to a `FinalizedBlocksRequest` whose blocks are too old to be those of a heal. Only
+    /// such a response waits for the upload limit.
+    LimitResponse(InboundId),
     Respond {
         id: InboundId,
         result: Result<Bytes, Refusal>,

@@ -18,11 +18,6 @@ pub struct TransferAccount {
     pub sent_bytes: usize,
     pub received_bytes: usize,
     pub last_joining_time: Timestamp,
-    /// The gossip blocks that the peer missed after its connections timed out, less the finalized
-    /// blocks that it has received for them. Those do not count towards `joining_bytes`.
-    pub missed_block_bytes: usize,
-    /// The node's total of gossip blocks at the timeout, until the peer reconnects.
-    pub block_bytes_at_timeout: Option<usize>,
 }
 
 impl TransferAccount {

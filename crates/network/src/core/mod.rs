@@ -238,6 +238,7 @@ impl NetworkCore {
             NetworkCommand::Publish { topic, body } => self.publish_message(topic, body),
             NetworkCommand::ReportVerdict { id, verdict } => self.apply_verdict(id, verdict),
             NetworkCommand::Request(request) => self.send_request(channel, request),
+            NetworkCommand::LimitResponse(id) => self.limit_response(id),
             NetworkCommand::CancelRequest(id) => self.cancel_request(channel, id),
             NetworkCommand::Respond { id, result } => self.send_response(channel, id, result),
             NetworkCommand::ReportPeer { peer, offense, reason } => {

@@ -288,7 +288,6 @@ impl NetworkCore {
         if is_transfer {
             return;
         }
-        self.stop_counting_missed_blocks(peer);
         self.send_tokens(connection, replaced_token.as_ref());
 
         // A redial of a peer that dialled first must not make it a random provider.
@@ -317,10 +316,7 @@ impl NetworkCore {
             Some(Phase::Admitted(peer)) => {
                 tracing::debug!(%peer, %cause, "connection closed");
                 match cause {
-                    CloseCause::Timeout => {
-                        self.manager.handle_connection_timeout(peer, self.now);
-                        self.start_counting_missed_blocks(peer);
-                    }
+                    CloseCause::Timeout => self.manager.handle_connection_timeout(peer, self.now),
                     _ => self.manager.handle_disconnect(peer, self.now),
                 }
                 self.remove_peer(peer);

@@ -57,7 +57,8 @@ struct Transfer {
 /// It counts against the limits until its channel has answered, also if the peer cancels or reconnects.
 struct InboundRequest {
     peer: PeerId,
-    service: Service,
+    /// Its response bypasses the upload limit, since the peer needs it to have the same head.
+    is_repair: bool,
     channel: ChannelId,
     queue: Queue,
     /// `None` once the stream has ended.
@@ -262,7 +263,7 @@ impl NetworkCore {
         let (id, deadline) = (InboundId(self.requests.last_inbound_id), self.now + ANSWER_TIMEOUT);
         let request = InboundRequest {
             peer,
-            service,
+            is_repair: service == Service::FinalizedBlocks,
             channel,
             queue,
             stream: Some(stream),
@@ -288,18 +289,8 @@ impl NetworkCore {
         *account
     }
 
-    pub(super) fn start_counting_missed_blocks(&mut self, peer: PeerId) {
-        if let Some(account) = self.manager.get_transfer_account(peer) {
-            account.block_bytes_at_timeout = Some(self.relay.accepted_block_bytes);
-        }
-    }
-
-    pub(super) fn stop_counting_missed_blocks(&mut self, peer: PeerId) {
-        if let Some(account) = self.manager.get_transfer_account(peer)
-            && let Some(start_bytes) = account.block_bytes_at_timeout.take()
-        {
-            account.missed_block_bytes += self.relay.accepted_block_bytes - start_bytes;
-        }
+    pub(super) fn limit_response(&mut self, id: InboundId) {
+        self.requests.inbound.entry(id).and_modify(|request| request.is_repair = false);
     }
 
     /// Returns whether a body of `byte_count` fits the limits, at the expense of the slowest readers.
@@ -334,7 +325,7 @@ impl NetworkCore {
     ) {
         let has_body = result.is_ok();
         let request = self.requests.inbound.get(&id).filter(|request| request.transfer.is_none());
-        if let Some(&InboundRequest { peer, service, queue, stream, .. }) = request {
+        if let Some(&InboundRequest { peer, is_repair, queue, stream, .. }) = request {
             let byte_count = result.as_ref().map_or(0, Bytes::len);
             if stream.is_some() && !self.reserve_serving_bytes(channel, peer, byte_count) {
                 counter!("cassowary_inbound_requests_refused_total", "limit" => "bytes")
@@ -342,12 +333,7 @@ impl NetworkCore {
                 result = Err(Refusal::Busy);
             }
             let is_success = result.is_ok();
-            // A peer that a partition left behind finality needs these blocks to have the same head.
-            let account = self.update_account(peer, queue, |_| {});
-            let is_catching_up = service == Service::FinalizedBlocks
-                && (account.missed_block_bytes > 0
-                    || account.joining_bytes + byte_count <= MAX_CATCH_UP_BYTES);
-            let send_queue = if is_catching_up { Queue::Repair } else { queue };
+            let send_queue = if is_repair { Queue::Repair } else { queue };
             if let Some((connection, stream)) = stream
                 && self.transport.send_response(
                     connection,
@@ -366,10 +352,7 @@ impl NetworkCore {
                 }
                 let now = self.now;
                 self.update_account(peer, queue, |account| {
-                    if is_catching_up && account.missed_block_bytes > 0 {
-                        account.missed_block_bytes =
-                            account.missed_block_bytes.saturating_sub(byte_count);
-                    } else if queue == Queue::FinalizedBlocks {
+                    if queue == Queue::FinalizedBlocks {
                         account.joining_bytes += byte_count;
                         account.last_joining_time = now;
                     } else if byte_count > SMALL_RESPONSE_BYTES {

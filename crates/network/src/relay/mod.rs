@@ -125,9 +125,6 @@ pub struct Relay {
     next_review_at: Timestamp,
     actions: VecDeque<RelayAction>,
     counters: Counters,
-    /// The total length of the blocks that this node has accepted or published. One that is
-    /// published again when the first subscriber connects counts twice.
-    pub accepted_block_bytes: usize,
 }
 
 impl Relay {
@@ -139,7 +136,6 @@ impl Relay {
             collection: Collection::new(random.random()),
             random,
             subscribed: 0,
-            accepted_block_bytes: 0,
             peers: BTreeMap::new(),
             peer_indices: BTreeMap::new(),
             next_peer_index: 0,
@@ -269,7 +265,6 @@ impl Relay {
     /// be within the limit of `topic`.
     pub fn publish_message(&mut self, topic: Topic, body: Bytes, now: Timestamp) {
         if self.get_peer_topics() & get_topic_mask(topic) == 0 {
-            self.record_block_bytes(topic, &body);
             return self.unpublished.push_message(topic, body, now);
         }
         if is_payload(topic) {
@@ -286,10 +281,6 @@ impl Relay {
         }
     }
 
-    fn record_block_bytes(&mut self, topic: Topic, body: &[u8]) {
-        self.accepted_block_bytes += if topic == Topic::Block { body.len() } else { 0 };
-    }
-
     fn flood_message(&mut self, topic: Topic, body: Bytes, now: Timestamp) {
         let (id, class) = (compute_content_id(topic, &body), self.select_class(topic, &body));
         self.accept_message(topic, Candidate::new(id, class, body), now);
@@ -297,7 +288,6 @@ impl Relay {
 
     fn accept_message(&mut self, topic: Topic, candidate: Candidate, now: Timestamp) {
         let Candidate { id, class, body, announcer, is_broadcast, .. } = candidate;
-        self.record_block_bytes(topic, &body);
         let message = self.messages.insert_accepted(id, topic, body.clone(), now);
         let is_own = message.senders.is_empty();
         for index in &message.senders {

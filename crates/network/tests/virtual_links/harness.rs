@@ -62,6 +62,8 @@ pub struct TestNode {
     /// It repeats each request of the history channel that succeeds.
     pub is_downloading: bool,
     pub downloaded_bytes: usize,
+    /// It sends `NetworkCommand::LimitResponse` for each request.
+    pub limits_responses: bool,
     /// It leaves its events in the core.
     pub is_consumer_stopped: bool,
     /// It runs only at multiples of this time, and so acknowledges late.
@@ -103,6 +105,7 @@ impl TestNetwork {
             port: get_address(index).port(),
             is_downloading: false,
             downloaded_bytes: 0,
+            limits_responses: false,
             is_consumer_stopped: false,
             run_interval: None,
             deadline: now,
@@ -290,6 +293,9 @@ impl TestNode {
                 Some(NetworkCommand::ReportVerdict { id, verdict: Verdict::Accept })
             }
             NetworkEvent::Request { id, body, .. } => {
+                if self.limits_responses {
+                    self.core.handle_command(channel, NetworkCommand::LimitResponse(*id), now);
+                }
                 let byte_count = usize::from_le_bytes(body[..].try_into().unwrap());
                 Some(NetworkCommand::Respond {
                     id: *id,

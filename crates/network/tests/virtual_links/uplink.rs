@@ -408,7 +408,19 @@ fn limits_cap_the_history_channel_only() {
 }
 
 #[test]
-fn only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit() {
+fn upload_limit_does_not_delay_a_long_catch_up() {
+    let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
+    let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
+    let mut network = TestNetwork::new(topology, create).wait_for_connections();
+    for id in 1..=3 {
+        let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
+        let (_, duration) = network.run_request(1, ChannelId::History, request);
+        assert!(duration < 3 * SECOND, "the upload limit delayed the finalized blocks");
+    }
+}
+
+#[test]
+fn checkpoints_and_old_finalized_blocks_wait_for_the_upload_limit() {
     let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
     let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
     let mut network = TestNetwork::new(topology, create).wait_for_connections();
@@ -417,6 +429,7 @@ fn only_the_first_finalized_blocks_of_a_peer_bypass_the_upload_limit() {
         (2, Service::FinalizedBlocks, false),
         (3, Service::FinalizedBlocks, true),
     ] {
+        network.nodes[0].limits_responses = id == 3;
         let request = create_request(id, 0, service, 2_000_000);
         let (result, duration) = network.run_request(1, ChannelId::History, request);
         assert!(result.is_ok());
@@ -438,12 +451,11 @@ fn blocks_that_a_peer_missed_in_a_partition_bypass_the_upload_limit() {
         (0..100).for_each(|_| send_block_from(&mut network, publisher, 100_000));
         network.links.heal_partition();
         network.run_for(SLOT_DURATION);
-        // Five responses replace the 10 MB that node 1 missed, and any identity gets two more.
         for id in 1..=8 {
             let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
             let (result, duration) = network.run_request(1, ChannelId::History, request);
             assert_eq!(result, Ok(2_000_000));
-            assert_eq!(duration > 3 * SECOND, id == 8, "request {id} took {duration:?}");
+            assert!(duration < 3 * SECOND, "request {id} took {duration:?}");
         }
     }
 }
@@ -486,19 +498,6 @@ mod known_issues {
     #[should_panic(expected = "a block waits behind history")]
     fn block_passes_history_to_an_only_peer_with_pauses_between_responses() {
         check_block_to_only_peer(1_000_000, 1);
-    }
-
-    #[test]
-    #[should_panic(expected = "the upload limit delayed the finalized blocks")]
-    fn upload_limit_does_not_delay_a_long_catch_up() {
-        let topology = Topology::new_regional([AccessLink::HOME; 2], Region::Europe, 1);
-        let create = |index| CoreConfig { upload_mbit_s: Some(4.0), ..create_config(index) };
-        let mut network = TestNetwork::new(topology, create).wait_for_connections();
-        for id in 1..=3 {
-            let request = create_request(id, 0, Service::FinalizedBlocks, 2_000_000);
-            let (_, duration) = network.run_request(1, ChannelId::History, request);
-            assert!(duration < 3 * SECOND, "the upload limit delayed the finalized blocks");
-        }
     }
 
     #[test]

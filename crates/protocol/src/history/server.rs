@@ -13,15 +13,19 @@ use cassowary_history::download::MAX_PIECE_RESPONSE_BYTES;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::{
-    FinalizedBlocksRequest, InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, PeerId, Refusal,
-    Service, TransferAccount,
+    FinalizedBlocksRequest, InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, NetworkCommand, PeerId,
+    Refusal, Service, TransferAccount,
 };
 use cassowary_types::{BeaconBlockHeader, Decode, Encode, Timestamp};
 
 use super::jobs::{Read, Task};
 use super::outbox::Outbox;
 use super::states::ServedStates;
+
+/// Finalized blocks of this many slots bypass the upload limit, so that it delays no heal. Older ones are history.
+const CATCH_UP_SLOTS: u64 = 2048 * SLOTS_PER_EPOCH;
 
 pub(super) struct InboundRequest {
     pub id: InboundId,
@@ -82,6 +86,11 @@ impl Server {
                 self.announcer.push(id, peer, waits_for_change, now);
             }
             Ok(Answer::Queued(class, max_bytes, read)) => {
+                let first_slot = self.announcement.anchor_slot.saturating_sub(CATCH_UP_SLOTS);
+                if matches!(read, Read::FinalizedBlocks { start_slot, .. } if start_slot < first_slot)
+                {
+                    outbox.send_command(NetworkCommand::LimitResponse(id));
+                }
                 self.uploads.push(UploadRequest { id, peer, class, max_bytes, account }, read, now);
             }
             Err(refusal) => outbox.respond(id, Err(refusal)),
@@ -232,5 +241,32 @@ impl Server {
             self.joiners.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_storage::MemoryDisk;
+    use cassowary_types::Root;
+
+    use super::*;
+    use crate::history::Output;
+
+    #[test]
+    fn only_old_finalized_blocks_wait_for_the_upload_limit() {
+        let snapshots = SnapshotStore::open(Arc::new(MemoryDisk::default()), Root::ZERO).unwrap();
+        let (mut server, mut outbox) = (Server::new(snapshots), Outbox::default());
+        let announcement = Announcement { anchor_slot: CATCH_UP_SLOTS + 100, ..Default::default() };
+        server.poll(&announcement, &mut outbox, Timestamp::ZERO);
+        let are_limited = [99, 100].map(|start_slot| {
+            let body = FinalizedBlocksRequest { start_slot, max_count: 1 }.as_ssz_bytes().into();
+            let (id, peer) = (InboundId(start_slot), PeerId(Root::ZERO));
+            let (service, account) = (Service::FinalizedBlocks, TransferAccount::default());
+            let request = InboundRequest { id, peer, service, body, account };
+            server.handle_request(request, &mut outbox, Timestamp::ZERO);
+            let outputs = outbox.take_outputs();
+            outputs.iter().any(|it| matches!(it, Output::Command(NetworkCommand::LimitResponse(_))))
+        });
+        assert_eq!(are_limited, [true, false]);
     }
 }
