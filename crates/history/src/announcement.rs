@@ -138,12 +138,13 @@ impl Announcement {
         (message.as_ssz_bytes(), result)
     }
 
-    /// `base` is the result of the peer's previous answer, if the request said that it has one.
+    /// `base` is the result of the peer's previous answer, if the request said that it has one. An answer that
+    /// needs a missing one is `StaleRequest`, since its request can precede a reconnection.
     pub fn decode_changes(bytes: &[u8], base: Option<Self>) -> Result<Self, VerifyError> {
         let AnnouncementMessage { anchor_slot, is_downloading, has_base, recent_periods, changes } =
             Decode::from_ssz_bytes(bytes)?;
         let base = if has_base { base } else { Some(Self::default()) };
-        let base = base.ok_or(VerifyError::Invalid("the announcement has no base"))?;
+        let base = base.ok_or(VerifyError::StaleRequest)?;
         let mut result = Self { anchor_slot, is_downloading, recent_periods, ..base };
         let (mut input, mut range_count) = (Input(&changes), 0_usize);
         for set in result.iter_sets() {
@@ -255,10 +256,10 @@ mod tests {
     }
 
     #[test]
-    fn answer_without_its_base_or_beyond_the_limits_is_invalid() {
+    fn answer_without_its_base_or_beyond_the_limits_is_refused() {
         let (empty, announcement) = (Announcement::default(), create_announcement(0.5));
         let bytes = announcement.encode_changes(Some(&empty)).0;
-        assert!(Announcement::decode_changes(&bytes, None).is_err());
+        assert_eq!(Announcement::decode_changes(&bytes, None), Err(VerifyError::StaleRequest));
         assert!(
             Announcement::decode_changes(&bytes[..bytes.len() - 1], Some(empty.clone())).is_err()
         );

@@ -24,8 +24,10 @@ impl ChannelId {
 /// The events of one flow stay in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Flow {
-    /// Peer events, requests and responses.
+    /// Peer events and requests.
     Control,
+    /// The node's own fetches must not wait behind the requests of others.
+    Responses,
     Blocks(PeerId),
     Votes(PeerId),
 }
@@ -60,7 +62,11 @@ impl Backlog {
         self.event_count
     }
 
-    /// Counts the events other than gossip.
+    pub fn count_response_events(&self) -> usize {
+        self.flows.get(&Flow::Responses).map_or(0, VecDeque::len)
+    }
+
+    /// Counts the events other than gossip and responses.
     pub fn count_control_events(&self) -> usize {
         self.flows.get(&Flow::Control).map_or(0, VecDeque::len)
     }
@@ -68,6 +74,9 @@ impl Backlog {
     pub fn push_back(&mut self, event: NetworkEvent) {
         let flow = match event {
             NetworkEvent::Gossip { peer, topic, .. } => Flow::from_message(peer, topic),
+            NetworkEvent::Response { .. } | NetworkEvent::ResponseProgress { .. } => {
+                Flow::Responses
+            }
             _ => Flow::Control,
         };
         let events = self.flows.entry(flow).or_default();
@@ -108,8 +117,22 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use cassowary_types::Root;
+    use cassowary_types::p2p::{InboundId, RequestId, Service};
 
     use super::*;
+
+    #[test]
+    fn response_passes_a_flood_of_requests() {
+        let (mut backlog, peer) = (Backlog::default(), PeerId(Root::ZERO));
+        for id in (0..100).map(InboundId) {
+            let (service, body, account) = (Service::Chain, Default::default(), Default::default());
+            backlog.push_back(NetworkEvent::Request { id, peer, service, body, account });
+        }
+        let result = Ok(Default::default());
+        backlog.push_back(NetworkEvent::Response { id: RequestId(0), peer, result });
+        let mut events = std::iter::from_fn(|| backlog.pop_front());
+        assert_eq!(events.position(|it| matches!(it, NetworkEvent::Response { .. })), Some(1));
+    }
 
     #[test]
     fn vote_flood_delays_neither_blocks_nor_other_peers() {

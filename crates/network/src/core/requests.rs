@@ -164,7 +164,7 @@ impl NetworkCore {
         received_bytes: usize,
     ) {
         // Reports would otherwise pile up in a stopped channel.
-        if self.backlogs[channel as usize].count_control_events() < MAX_INBOUND_REQUESTS / 4 {
+        if self.backlogs[channel as usize].count_response_events() < MAX_INBOUND_REQUESTS / 4 {
             self.push_event(channel, NetworkEvent::ResponseProgress { id, received_bytes });
         }
     }

@@ -142,7 +142,10 @@ impl Backfill {
         self.items.finish_poll(peer, if is_retried { now } else { now + POLL_RETRY_INTERVAL });
         let Ok(bytes) = response else { return Ok(()) };
         let announcement = match (is_legacy, &self.anchor) {
-            (false, _) => Announcement::decode_changes(&bytes, base)?,
+            (false, _) => match Announcement::decode_changes(&bytes, base) {
+                Err(VerifyError::StaleRequest) => return Ok(()),
+                result => result?,
+            },
             (true, None) => return Ok(()),
             (true, Some(anchor)) => Announcement::from_availability(
                 Availability::from_ssz_bytes(&bytes)?,
