@@ -169,6 +169,8 @@ impl<S: Subject> RequestTracker<S> {
     ) -> bool {
         let (peer, now, can_start_trial) =
             (&self.peers[&id], timer.now, self.can_start_trial(timer));
+        // In a swarm, a silent request mostly waits in a busy holder's queue, and its item is the rarest.
+        let is_bulk = self.options.urgency == Urgency::Bulk;
         let (mut reserved, mut slow, mut overdue) = (Vec::new(), Vec::new(), Vec::new());
         for (request_id, request) in &self.requests {
             let is_overdue = request.is_in_flight()
@@ -179,7 +181,7 @@ impl<S: Subject> RequestTracker<S> {
                     || peer.is_clearly_faster(request.get_rate(now)))
                 && timer.is_due(self.get_overdue_time(request, peer, now));
             match is_overdue {
-                true if self.is_rival(request, peer) => slow.push(&request.subject),
+                true if is_bulk || self.is_rival(request, peer) => slow.push(&request.subject),
                 true => {}
                 false => reserved.push(&request.subject),
             }
