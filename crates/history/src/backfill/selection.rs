@@ -141,6 +141,10 @@ impl Selector {
         self.prioritized.retain(|prioritized| *prioritized != item);
     }
 
+    fn can_begin(&self, kind: ItemKind) -> bool {
+        !self.are_assemblies_full || !matches!(kind, ItemKind::Payloads | ItemKind::Blocks)
+    }
+
     /// Returns the best piece for a peer with `claims`.
     pub fn select_piece(&mut self, claims: &Claims, offer: &Offer<Piece>) -> Option<Piece> {
         let is_among = |piece: &Piece, others: &[&Piece]| {
@@ -157,7 +161,8 @@ impl Selector {
                     claims.is_legacy || !has_begun()
                 }
         };
-        let mut prioritized = self.prioritized.iter().rev().map(|&item| Piece { item, part: None });
+        let prioritized = self.prioritized.iter().rev().filter(|item| self.can_begin(item.kind));
+        let mut prioritized = prioritized.map(|&item| Piece { item, part: None });
         let is_free = |piece: &&Piece| is_possible(piece) && !is_among(piece, offer.slow);
         let first =
             prioritized.find(is_possible).or(self.next_pieces.iter().find(is_free).copied());
@@ -183,11 +188,9 @@ impl Selector {
         is_urgent: bool,
         excluded: &[Item],
     ) -> Option<Item> {
-        let (order, are_assemblies_full) = (self.order, self.are_assemblies_full);
-        let has_parts = |kind| matches!(kind, ItemKind::Payloads | ItemKind::Blocks);
-        let kinds =
-            ItemKind::ALL.into_iter().filter(|kind| !(are_assemblies_full && has_parts(*kind)));
-        let mut candidates = kinds.filter_map(|kind| {
+        let order = self.order;
+        let mut candidates = ItemKind::ALL.into_iter().filter_map(|kind| {
+            self.can_begin(kind).then_some(())?;
             let index = self.select_index(kind, available, is_urgent, excluded)?;
             Some((self.ranks[kind as usize][index as usize] / ONE_HOLDER, Item { kind, index }))
         });

@@ -139,18 +139,21 @@ impl PayloadAssembly {
     }
 }
 
+/// An assembly is stale once this many headers and pieces of others have arrived since its last.
+const STALE_RESPONSE_COUNT: u64 = 32;
+
 /// A bounded number of assemblies, the oldest first.
 #[derive(Debug)]
 pub struct PayloadAssemblies<Key> {
     max_count: usize,
-    /// Each with the value of `piece_count` at its last piece or its header.
+    /// Each with the value of `response_count` at its last piece or its header.
     entries: Vec<(Key, PayloadAssembly, u64)>,
-    piece_count: u64,
+    response_count: u64,
 }
 
 impl<Key: PartialEq> PayloadAssemblies<Key> {
     pub fn new(max_count: usize) -> Self {
-        Self { max_count, entries: Vec::new(), piece_count: 0 }
+        Self { max_count, entries: Vec::new(), response_count: 0 }
     }
 
     pub fn get(&self, key: &Key) -> Option<&PayloadAssembly> {
@@ -165,26 +168,27 @@ impl<Key: PartialEq> PayloadAssemblies<Key> {
         self.entries.retain(|(key, ..)| is_needed(key));
     }
 
-    /// Returns whether it is new. At the limit, it replaces the assembly that has waited longest for a piece.
+    /// Returns whether it starts an assembly. At the limit it only replaces a stale one, or the payloads of
+    /// several peers could replace each other without end.
     pub fn add_header(&mut self, key: Key, header: PayloadHeader) -> bool {
-        if self.get(&key).is_some() {
-            return false;
+        self.response_count = self.response_count.saturating_add(1);
+        if self.entries.len() >= self.max_count && self.get(&key).is_none() {
+            let min_count = self.response_count.saturating_sub(STALE_RESPONSE_COUNT);
+            self.entries.retain(|(.., last_count)| *last_count >= min_count);
         }
-        let stalest = self.entries.iter().enumerate().min_by_key(|(_, entry)| entry.2);
-        if let Some((index, _)) = stalest.filter(|_| self.entries.len() >= self.max_count) {
-            self.entries.remove(index);
+        let is_added = self.entries.len() < self.max_count && self.get(&key).is_none();
+        if is_added {
+            self.entries.push((key, PayloadAssembly::new(header), self.response_count));
         }
-        self.piece_count = self.piece_count.saturating_add(1);
-        self.entries.push((key, PayloadAssembly::new(header), self.piece_count));
-        true
+        is_added
     }
 
     /// Returns the envelope if `piece` completes it.
     pub fn add_piece(&mut self, key: &Key, piece: VerifiedPayloadPiece) -> Option<Bytes> {
         let index = self.entries.iter().position(|(other, ..)| other == key)?;
         let (_, assembly, last_count) = self.entries.get_mut(index)?;
-        self.piece_count = self.piece_count.saturating_add(1);
-        *last_count = self.piece_count;
+        self.response_count = self.response_count.saturating_add(1);
+        *last_count = self.response_count;
         assembly.add_piece(piece);
         assembly.is_complete().then(|| self.entries.remove(index).1.encode_envelope())
     }
@@ -232,6 +236,23 @@ mod tests {
             assert!(assembly.is_complete());
             assert!(assembly.encode_envelope() == envelope, "{length}");
         }
+    }
+
+    #[test]
+    fn further_header_replaces_only_an_assembly_that_gets_no_pieces() {
+        let envelope = build_envelope(3 * MIN_PIECE_BYTES);
+        let header = PayloadHeader::from_envelope_bytes(&envelope).unwrap();
+        let piece = envelope.slice(get_payload_piece_range(envelope.len(), 0).unwrap());
+        let piece = verify_payload_piece(&header, 0, piece).unwrap();
+        let mut assemblies = PayloadAssemblies::new(2);
+        assert!(assemblies.add_header("stale", header.clone()));
+        assert!(assemblies.add_header("active", header.clone()));
+        let attempt_count = (1..100).find(|_| {
+            assemblies.add_piece(&"active", piece.clone());
+            assemblies.add_header("new", header.clone())
+        });
+        assert_eq!(attempt_count, Some(STALE_RESPONSE_COUNT / 2));
+        assert!(assemblies.iter().map(|(key, _)| *key).eq(["active", "new"]));
     }
 
     #[test]

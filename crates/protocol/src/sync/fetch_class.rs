@@ -56,7 +56,7 @@ impl FetchClass {
 
     /// Returns the limit of the large payloads whose pieces are collected at a time.
     pub fn get_max_assembly_count(self) -> usize {
-        if self == Self::HeadPayloads { MAX_FETCH_COUNT } else { 1 }
+        if self == Self::HeadPayloads { 4 } else { 2 }
     }
 
     /// Returns the range of the number of items that one request may name.

@@ -136,7 +136,7 @@ impl Fetches {
 
     /// Returns the time from which no fetch in flight is expected to end soon.
     pub fn get_idle_time(&self) -> Timestamp {
-        self.classes.iter().map(|it| it.tracker.get_idle_time(|_| true)).max().unwrap_or_default()
+        self.classes.iter().map(|it| it.tracker.get_idle_time()).max().unwrap_or_default()
     }
 
     /// Returns the fetch `id`, whose response has `byte_count` bytes. `end_fetch` must follow.
@@ -279,7 +279,7 @@ impl Fetches {
     }
 }
 
-/// Replaces a payload that `select` returns first with its next piece, if its header has arrived.
+/// Replaces the payloads that `select` returns with a next piece, if the header of one has arrived.
 fn select_with_pieces(
     assemblies: &PayloadAssemblies<Root>,
     (is_legacy, are_pieces_arriving): (bool, bool),
@@ -299,9 +299,8 @@ fn select_with_pieces(
     let blocked_roots = next_pieces.iter().filter(|(_, piece)| piece.is_none());
     let blocked = Subject::Payloads(blocked_roots.map(|(root, _)| *root).collect());
     select(&[&reserved[..], &[&blocked]].concat()).map(|subject| match subject {
-        Subject::Payloads(mut roots) if !is_legacy => {
-            let piece = roots.first().and_then(|root| next_pieces.remove(root)?);
-            roots.retain(|root| !next_pieces.contains_key(root));
+        Subject::Payloads(roots) if !is_legacy => {
+            let piece = roots.iter().find_map(|root| next_pieces.remove(root)?);
             piece.unwrap_or(Subject::Payloads(roots))
         }
         subject => subject,

@@ -168,6 +168,8 @@ impl Sync {
                         let assemblies = self.fetches.get_assemblies(fetch.class);
                         if assemblies.add_header(root, header) {
                             self.fetches.cancel_whole_fetches(fetch, root);
+                        } else if assemblies.get(&root).is_none() {
+                            return Err(Failure::Obsolete);
                         }
                     }
                 }

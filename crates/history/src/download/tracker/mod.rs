@@ -4,6 +4,8 @@
 //! has arrived from another peer, or a faster peer needs its slot.
 
 mod assignment;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -176,10 +178,10 @@ impl<S> RequestTracker<S> {
         self.requests.values().map(|request| &request.subject)
     }
 
-    /// Returns the time from which no open request that `is_relevant` is expected to end soon.
-    pub fn get_idle_time(&self, is_relevant: impl Fn(&S) -> bool) -> Timestamp {
-        let requests = self.requests.values().filter(|request| is_relevant(&request.subject));
-        requests.map(|it| it.send_time + self.options.min_delay).max().unwrap_or_default()
+    /// Returns the time from which no open request is expected to end soon.
+    pub fn get_idle_time(&self) -> Timestamp {
+        let times = self.requests.values().map(|it| it.send_time + self.options.min_delay);
+        times.max().unwrap_or_default()
     }
 
     /// Returns the number of requests in flight and the bytes reserved for all open requests.
