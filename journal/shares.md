@@ -34,3 +34,11 @@ An explicit number deletes without those conditions, since operators use it to f
 - **Days left** come from the volume's free space over the last day, less downloads. A model of the share's growth would know the rate at once, but misses surplus that piles up and other programs.
   In the first 27 hours the retention fills, so the rate is up to 50 times too high, and a disk with under 9 GB above its reserve warns.
 - **The scrub** read everything at each start, which is hours for a whole share. It now reads the newest 256 MiB, and goes on from a random slot, so that frequent restarts do not hide the oldest data.
+
+## Growth
+
+`follower_growth` at 300,000 validators gave 7.0 GB a year over 131,072 slots: 5.8 of payloads, in 8 segments, and 1.2 of records, blocks and the rest. The mean share has 6.4, so the mean is 7.6.
+A first run of the same chain, over slots 73,728 to 204,800, gave 11.9. Its 3.7 of other files were a mistake: the warm-up assumed 2,048 epochs of blocks, and the trust period at that size is longer.
+Its 8.2 of payloads are noise. Such a range has 8 ± 3 segments of the share, and the retained payloads vary by about one more; a year has 160 ± 13.
+
+[holder-lookup.md](holder-lookup.md) has the search and the comparison with erasure coding.

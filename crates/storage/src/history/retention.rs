@@ -222,7 +222,7 @@ impl RetentionOptions {
                 0,
             );
         }
-        if policy.share < stored.share {
+        if policy.share < stored.share && anchor_slot > 0 {
             let segment_count = (0..get_segment(anchor_slot))
                 .filter(|it| stored.contains(*it) && !policy.contains(*it))
                 .count();
