@@ -237,6 +237,7 @@ fn one_node_that_claims_the_best_chain_delays_a_duty_by_a_twelfth_of_a_slot() {
 fn no_request_for_the_future_locks_a_key_out() {
     let mut harness = Harness::new(1);
     harness.reports = NODES.map(|_| Some(create_report(1000)));
+    harness.run_step();
     let future_target = AttestationData {
         target: Checkpoint { epoch: 11, root: Root::ZERO },
         ..create_data(SLOT, 9, 2)
