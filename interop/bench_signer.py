@@ -15,6 +15,7 @@ import signal
 import statistics
 import subprocess
 import time
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,7 @@ import requests
 from harness import BUILD_DIRECTORY, SLOTS_PER_EPOCH, Node, run_process, wait_until
 
 KEY_COUNT = 15_000
+PAGE_KEY_COUNT = 1500
 HISTORY_SLOTS = 1024
 FIRST_FAULT_SLOT = 72
 FAULT_INTERVAL_SLOTS = 16
@@ -107,9 +109,11 @@ def count_bits(text: str) -> int:
 def list_missed_votes(node: Node, epoch: int) -> set[int]:
     """Returns the slots of the signer's validators whose votes the chain lacks."""
 
-    def query_validators(route: str) -> Any:  # noqa: ANN401
+    def query_validators(route: str) -> Iterator[Any]:
         url = f"{node.api_url}/eth/v1/validator/{route}/{epoch}"
-        return requests.post(url, json=list(map(str, range(KEY_COUNT))), timeout=9).json()["data"]
+        for first in range(0, KEY_COUNT, PAGE_KEY_COUNT):
+            indices = [str(index) for index in range(first, first + PAGE_KEY_COUNT)]
+            yield from requests.post(url, json=indices, timeout=9).json()["data"]
 
     live_indices = {entry["index"] for entry in query_validators("liveness") if entry["is_live"]}
     duties = query_validators("duties/attester")
@@ -166,7 +170,9 @@ def measure_run(directory: Path, slot_ms: int, stack: ExitStack) -> None:
         elif (kind, phase) == ("restart", 1):
             stack.enter_context(run_process(by_name[name]["argv"]))
         if slot % SLOTS_PER_EPOCH == 15:
-            missed_votes |= list_missed_votes(observer, (HISTORY_SLOTS + slot) // 32 - 1)
+            missed_votes |= list_missed_votes(
+                observer, (HISTORY_SLOTS + slot) // SLOTS_PER_EPOCH - 1
+            )
     for index, (kind, name, offset) in enumerate(FAULTS):
         first_slot = HISTORY_SLOTS + get_fault_slot(index)
         misses = {
@@ -192,7 +198,7 @@ def main() -> None:
     )
     with suppress(FileNotFoundError):
         (options.directory / "cluster.json").unlink()
-    command = [BUILD_DIRECTORY / "cassowary", "devnet", "--scenario", scenario]
+    command: list[str | Path] = [BUILD_DIRECTORY / "cassowary", "devnet", "--scenario", scenario]
     command += ["--dir", options.directory, "--base-port", options.base_port]
     with ExitStack() as stack:
         devnet = stack.enter_context(run_process(command))

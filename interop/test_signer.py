@@ -46,11 +46,14 @@ def setup(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Setup]:
     peer_addresses = [find_free_address(socket.SOCK_DGRAM) for _ in range(2)]
     address, *api_addresses = [find_free_address(socket.SOCK_STREAM) for _ in range(4)]
     genesis = f"genesis --nodes 1 --slot-ms 500 --genesis-delay 3 --boot-node {peer_addresses[0]}"
-    subprocess.run([BINARY, *genesis.split(), "--output-dir", directory], check=True)
+    genesis += f" --signatures bls --output-dir {directory}"
+    subprocess.run([BINARY, *genesis.split()], check=True)
     token = directory / "token"
     token.touch(0o600)
     token.write_text(secrets.token_hex(32))
-    commands = [f"signer --keys-dir {directory}/keys/node-0 --listen {address} --token-file {token}"]
+    commands = [
+        f"signer --keys-dir {directory}/keys/node-0 --listen {address} --token-file {token}"
+    ]
     commands += [
         f"node --data-dir {directory}/data-{index} --keys-dir {directory}/keys-{index} "
         f"--listen {peer_address} --signer {address} --signer-token-file {token}"
