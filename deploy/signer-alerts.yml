@@ -1,5 +1,5 @@
 # Prometheus alert rules for a separate signer and its nodes, beside alerts.yml. Scrape the signer's --api in the
-# job "cassowary" too, so that CassowaryDown covers it.
+# job "cassowary" too, so that CassowaryDown and CassowaryDuplicateKeys cover it.
 groups:
   - name: cassowary-signer
     rules:
@@ -8,10 +8,6 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has no connection to its signer. Its log names the cause." }
-      - alert: CassowarySignerDuplicateKeys
-        expr: cassowary_signer_validators_not_signing{reason="duplicate_keys"} > 0
-        labels: { severity: critical }
-        annotations: { summary: "Another process signs with {{ $value }} keys of {{ $labels.instance }}." }
       # Validators without a signing record resume within three epochs.
       - alert: CassowarySignerNotSigning
         expr: sum without (reason) (cassowary_signer_validators_not_signing{reason!="pending_deposit"}) > 0

@@ -92,7 +92,7 @@ def test_each_alert_fires_only_for_the_faulty_process(tmp_path: Path) -> None:
         ("cassowary_signer_connected", ""): (1, 0),
         ("cassowary_signer_current_nodes", ""): (3, 1),
         ("cassowary_signer_nodes_with_other_upgrades", ""): (0, 1),
-        ("cassowary_signer_validators_not_signing", 'reason="duplicate_keys"'): (0, 3),
+        ("cassowary_signer_validators_not_signing", 'reason="fence"'): (0, 3),
     }
     input_series = [
         {"series": f'{name}{{instance="{instance}",{label}}}', "values": f"{value}+0x60"}

@@ -20,8 +20,13 @@ const FAILOVER_INTERVAL_SLOTS: u64 = 24;
 impl Generator {
     /// Replaces the hosts and the duration.
     fn create_signer_setup(&mut self, fault_epoch_count: u64) -> SignerSetup {
-        let fixture =
-            self.draw_item(&[FixtureKind::Genesis, FixtureKind::Short, FixtureKind::Short]);
+        let fixture = self.draw_item(&[
+            FixtureKind::Genesis,
+            FixtureKind::Short,
+            FixtureKind::GenesisV2,
+            FixtureKind::ShortV2,
+            FixtureKind::ShortV2,
+        ]);
         let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
         let mut validators = Vec::from_iter(0..validator_count as ValidatorIndex);
         validators.shuffle(&mut self.random);
