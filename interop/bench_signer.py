@@ -1,9 +1,10 @@
 """Measures a signer with 15,000 BLS keys and three nodes, beside a node with as many keys.
 
-Usage: bench_signer.py DIRECTORY [--slot-ms MS] [--random-seed SEED]
+Usage: bench_signer.py DIRECTORY [--slot-ms MS] [--random-seed SEED | --lone-node]
 
 It prints the slots whose duties each fault has cost, and the time from a vote's request to its
 signature. With a seed, the faults are random and overlap, and only `devnet`'s checks apply.
+With --lone-node, it times the signatures of one node without load, with and without a signer.
 """
 
 import argparse
@@ -11,7 +12,10 @@ import json
 import os
 import random
 import re
+import secrets
+import shutil
 import signal
+import socket
 import statistics
 import subprocess
 import time
@@ -22,7 +26,14 @@ from typing import Any
 
 import requests
 
-from harness import BUILD_DIRECTORY, SLOTS_PER_EPOCH, Node, run_process, wait_until
+from harness import (
+    BUILD_DIRECTORY,
+    SLOTS_PER_EPOCH,
+    Node,
+    find_free_address,
+    run_process,
+    wait_until,
+)
 
 KEY_COUNT = 15_000
 PAGE_KEY_COUNT = 1500
@@ -102,6 +113,11 @@ def read_signing_time(node: Node) -> tuple[float, float]:
     return float(values.get("sum", 0)), float(values.get("count", 0))
 
 
+def print_times(name: str, times_ms: list[float]) -> None:
+    p10, median, p90 = statistics.quantiles(times_ms, n=10)[::4]
+    print(f"request to signature, {name}: p10 {p10:.2f}, median {median:.2f}, p90 {p90:.2f} ms")
+
+
 def count_bits(text: str) -> int:
     return int(text, 16).bit_count()
 
@@ -157,8 +173,7 @@ def measure_run(directory: Path, slot_ms: int, stack: ExitStack) -> None:
         ("keys in the signer", [remote for _, remote in samples_ms]),
         ("difference in one slot", [remote - local for local, remote in samples_ms]),
     ]:
-        deciles = statistics.quantiles(values, n=10)
-        print(f"request to signature, {name}: median {deciles[4]:.2f} ms, p90 {deciles[8]:.2f} ms")
+        print_times(name, values)
 
     missed_votes: set[int] = set()
     for slot in range(FIRST_FAULT_SLOT, RUN_SLOTS - SLOTS_PER_EPOCH + 9):
@@ -182,13 +197,52 @@ def measure_run(directory: Path, slot_ms: int, stack: ExitStack) -> None:
         print(f"{kind} of {name} at +{offset}:", {slot: it for slot, it in misses.items() if it})
 
 
+def measure_lone_node(directory: Path, has_signer: bool) -> None:
+    """Prints the signing time of a node that has the cores, and all of the stake, to itself."""
+    binary, token = BUILD_DIRECTORY / "cassowary", directory / "token"
+    genesis = f"genesis --signatures bls --nodes 1 --validators {KEY_COUNT} --slot-ms 500"
+    genesis += f" --genesis-delay 8 --output-dir {directory}"
+    subprocess.run([binary, *genesis.split()], check=True, capture_output=True)
+    token.touch(0o600)
+    token.write_text(secrets.token_hex(32))
+    api, address = (find_free_address(socket.SOCK_STREAM) for _ in range(2))
+    node_command = (
+        f"node --data-dir {directory}/data --no-listen --api {api} --keys-dir {directory}"
+    )
+    commands = [f"{node_command}/keys/node-0"]
+    if has_signer:
+        commands = [
+            f"{node_command}/empty --signer {address} --signer-token-file {token}",
+            f"signer --keys-dir {directory}/keys/node-0 --listen {address} --token-file {token}",
+        ]
+    with ExitStack() as stack:
+        for command in commands:
+            network_flags = ["--network", f"{directory}/network.toml"]
+            stack.enter_context(run_process([binary, *command.split(), *network_flags]))
+        node, samples_ms = Node(f"http://{api}"), list[float]()
+        wait_until("the first votes", lambda: read_signing_time(node)[1] > 8)
+        total_s, count = read_signing_time(node)
+        while len(samples_ms) < 2 * SLOTS_PER_EPOCH:
+            time.sleep(0.25)
+            previous_s, previous_count = total_s, count
+            total_s, count = read_signing_time(node)
+            samples_ms += [1000 * (total_s - previous_s)] * (count == previous_count + 1)
+    print_times(f"a lone node, keys in the {'signer' if has_signer else 'node'}", samples_ms)
+    shutil.rmtree(directory)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--slot-ms", type=int, default=1000)
     parser.add_argument("--base-port", default="9000")
     parser.add_argument("--random-seed", type=int)
+    parser.add_argument("--lone-node", action="store_true")
     options = parser.parse_args()
+    if options.lone_node:
+        for has_signer in [False, True] * 3:
+            measure_lone_node(options.directory / "lone", has_signer)
+        return
     is_random = options.random_seed is not None
     scenario = options.directory.with_suffix(".toml")
     scenario.write_text(
