@@ -41,10 +41,11 @@ HISTORY_SLOTS = 1024
 FIRST_FAULT_SLOT = 72
 FAULT_INTERVAL_SLOTS = 16
 FAULT_SLOTS = 7
-#: Each kind meets each node, at another point of the slot. `restart` is SIGTERM.
+#: Each kind meets each node, at another point of the slot. `restart` is SIGTERM, and is last
+#: because `devnet` then no longer controls the process.
 FAULTS = [
     (kind, "signer-0" if kind == "signer" else f"attached-{index}", offset)
-    for kind in ("restart", "kill", "pause", "partition", "signer")
+    for kind in ("kill", "pause", "partition", "signer", "restart")
     for index, offset in enumerate((0.0, 0.03, 0.6))
 ]
 RUN_SLOTS = FIRST_FAULT_SLOT + len(FAULTS) * FAULT_INTERVAL_SLOTS + 2 * SLOTS_PER_EPOCH

@@ -80,14 +80,14 @@ impl SignerLink {
         }
         self.finish_source_jobs(chain)?;
         self.local.grant_permit(permit)?;
-        self.remote.iter_mut().for_each(|remote| remote.has_answer = true);
+        self.remote.iter_mut().for_each(|remote| remote.answer_slot = Some(permit.answer_slot));
         Ok(self.has_keys())
     }
 
     pub fn revoke_permit(&mut self, chain: &Chain) {
         if self.local.get_permit().is_some() {
             self.local.revoke_permit();
-            self.remote.iter_mut().for_each(|remote| remote.has_answer = false);
+            self.remote.iter_mut().for_each(|remote| remote.answer_slot = None);
             self.update_status(chain, 0);
         }
     }
@@ -124,7 +124,7 @@ impl SignerLink {
 
     pub fn may_sign_slot(&self, slot: Slot) -> bool {
         match &self.remote {
-            Some(remote) => remote.has_answer && remote.is_attached(),
+            Some(remote) => remote.answer_slot.is_some() && remote.is_attached(),
             None => self.local.may_sign_slot(slot),
         }
     }

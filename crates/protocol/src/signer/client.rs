@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cassowary_types::{Decode, Encode, Epoch, Root, Slot, Timestamp, ValidatorIndex, get_epoch};
+use cassowary_types::{
+    Decode, Encode, Epoch, Head, PayloadStatus, Root, Slot, Timestamp, ValidatorIndex, get_epoch,
+};
 
 use super::wire::*;
 use super::{KeyList, NotSigningReason, SignRequest, SignedMessage, SigningStatus};
@@ -20,7 +22,7 @@ pub enum SignerEvent {
 }
 
 /// What a `NodeReport` depends on: the clock's slot, the head, the answer and the quorum.
-type ReportInputs = (Slot, Root, bool, Option<QuorumReport>);
+type ReportInputs = (Slot, Head, Option<Slot>, Option<QuorumReport>);
 
 #[derive(Debug, Default)]
 struct Connection {
@@ -33,7 +35,8 @@ struct Connection {
 
 #[derive(Debug, Default)]
 pub(crate) struct SignerClient {
-    pub has_answer: bool,
+    /// The clock's slot at the node's answer, or `None` while it waits.
+    pub answer_slot: Option<Slot>,
     quorum: Option<QuorumReport>,
     connection: Option<Connection>,
     /// As last received. It outlasts the connection, so that the node stays in its subnets.
@@ -81,7 +84,9 @@ impl SignerClient {
         let known_keys = SigningStatus::new(self.keys.keys.len() + self.keys.pending_keys.len());
         match self.connection.as_ref().and_then(|connection| connection.status) {
             None => known_keys.stop_all(NotSigningReason::SignerUnreachable),
-            Some(_) if !self.has_answer => known_keys.stop_all(NotSigningReason::NodeNotCurrent),
+            Some(_) if self.answer_slot.is_none() => {
+                known_keys.stop_all(NotSigningReason::NodeNotCurrent)
+            }
             Some(mut status) => {
                 let unknown_count = self.keys.keys.len() - self.key_list.indices.len();
                 for (count, reason) in [
@@ -172,7 +177,7 @@ impl SignerClient {
         let (config, head) = (chain.get_config(), chain.get_head());
         let Some(connection) = &mut self.connection else { return };
         let slot = config.get_slot_at(now);
-        let inputs = (slot, head.root, self.has_answer, self.quorum);
+        let inputs = (slot, head, self.answer_slot, self.quorum);
         // No slot ends before genesis.
         let is_recent = |time: Timestamp| now.abs_diff(time) < config.get_slot_duration();
         let last_inputs = connection.last_report.filter(|it| is_recent(it.1)).map(|it| it.0);
@@ -187,12 +192,14 @@ impl SignerClient {
         self.update_recent_blocks(chain, slot);
         self.send_message(NodeMessage::Report(NodeReport {
             time_ms: now.as_millis() as u64,
-            has_answer: self.has_answer,
+            has_answer: self.answer_slot.is_some(),
             schedule_digest: config.schedule.get_digest(get_epoch(slot)),
             last_schedule_digest: config.schedule.get_digest(Epoch::MAX),
             source_epoch: get_source_epoch(chain, slot),
             justified_epoch: get_head_justified_epoch(chain),
             head_slot: head.slot,
+            is_head_full: head.payload_status == PayloadStatus::Full,
+            has_recent_votes: self.answer_slot.is_some_and(|it| slot > it + 1),
             recent_blocks: self.recent_blocks.iter().map(|(_, block)| *block).collect(),
             quorum: self.quorum,
         }));

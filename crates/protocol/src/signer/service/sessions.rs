@@ -23,6 +23,8 @@ pub struct Rank {
     /// One for each recent block, and one for each seat of its sync aggregate.
     recent_weight: u64,
     head_slot: Slot,
+    is_head_full: bool,
+    has_recent_votes: bool,
 }
 
 impl Rank {
@@ -34,6 +36,8 @@ impl Rank {
             justified_epoch: report.justified_epoch,
             recent_weight: blocks.map(|block| 1 + u64::from(block.seat_count)).sum(),
             head_slot: report.head_slot,
+            is_head_full: report.is_head_full,
+            has_recent_votes: report.has_recent_votes,
         }
     }
 }

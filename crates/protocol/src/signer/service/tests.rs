@@ -226,6 +226,18 @@ fn a_stale_node_that_asks_first_gets_the_answer_of_the_others() {
 }
 
 #[test]
+fn a_node_that_lacks_the_payload_or_has_just_started_does_not_build_the_block() {
+    for (is_head_full, has_recent_votes) in [(false, true), (true, false)] {
+        let mut harness = Harness::new(1);
+        let report = NodeReport { is_head_full: true, has_recent_votes: true, ..create_report(9) };
+        harness.reports = NODES.map(|_| Some(report.clone()));
+        harness.reports[2] = Some(NodeReport { is_head_full, has_recent_votes, ..report });
+        assert_eq!(harness.exchange(2, request_block(SLOT, 2)), []);
+        assert_ne!(harness.exchange(0, request_block(SLOT, 1)), []);
+    }
+}
+
+#[test]
 fn one_node_that_claims_the_best_chain_delays_a_duty_by_a_twelfth_of_a_slot() {
     let (mut harness, data) = (Harness::new(1), create_data(SLOT, 9, 1));
     harness.reports[2] = Some(create_report(1000));
