@@ -197,6 +197,19 @@ impl SignedExecutionPayloadEnvelope {
         signer: &crate::PublicKey,
         config: &crate::NetworkConfig,
     ) -> Result<(), EnvelopeError> {
+        let message = self.check_fields(payload_hash, block_root, bid, config)?;
+        let is_valid = config.signature_scheme.verify(signer, message, &self.signature);
+        is_valid.then_some(()).ok_or(EnvelopeError::InvalidSignature)
+    }
+
+    /// Is `verify_with_hash` without the check of the signature. Returns the signed message.
+    pub fn check_fields(
+        &self,
+        payload_hash: Root,
+        block_root: Root,
+        bid: &ExecutionPayloadBid,
+        config: &crate::NetworkConfig,
+    ) -> Result<Root, EnvelopeError> {
         let require = |is_equal: bool, field_name| {
             is_equal.then_some(()).ok_or(EnvelopeError::FieldMismatch(field_name))
         };
@@ -207,9 +220,7 @@ impl SignedExecutionPayloadEnvelope {
         require(envelope.payload.parent_hash == bid.parent_payload_hash, "parent_hash")?;
         require(payload_hash == bid.payload_hash, "transactions")?;
         let envelope_root = envelope.compute_root(bid.payload_hash);
-        let message = config.get_signing_root(crate::Domain::Builder, envelope_root);
-        let is_valid = config.signature_scheme.verify(signer, message, &self.signature);
-        is_valid.then_some(()).ok_or(EnvelopeError::InvalidSignature)
+        Ok(config.get_signing_root(crate::Domain::Builder, envelope_root))
     }
 }
 

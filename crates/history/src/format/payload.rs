@@ -4,7 +4,8 @@
 use bytes::Bytes;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{
-    Encode, ExecutionPayloadBid, PayloadHeader, Root, SignedExecutionPayloadEnvelope, Slot,
+    Encode, ExecutionPayloadBid, PayloadHeader, Root, SignatureBatch,
+    SignedExecutionPayloadEnvelope, Slot,
 };
 use ssz::BYTES_PER_LENGTH_OFFSET;
 
@@ -112,17 +113,29 @@ pub enum PayloadListContents {
 }
 
 impl HistoryAnchor {
-    fn verify_envelope(
+    /// Checks each envelope, which comes with the hash of its payload, and all their signatures as one batch.
+    fn verify_envelopes<'a>(
         &self,
-        envelope: &SignedExecutionPayloadEnvelope,
-        payload_hash: Option<Root>,
-        Commitment { block_root, proposer_index, bid }: &Commitment,
+        envelopes: impl Iterator<Item = (&'a SignedExecutionPayloadEnvelope, Option<Root>)>,
+        commitments: &PayloadCommitments,
     ) -> Result<(), VerifyError> {
-        let signer = self.get_registry().get_bid_signer(bid.builder_index, *proposer_index);
-        let is_valid = payload_hash.zip(signer).is_some_and(|(hash, signer)| {
-            envelope.verify_with_hash(hash, *block_root, bid, signer, self.get_config()).is_ok()
-        });
-        require(is_valid, "an envelope does not match its block's bid and builder")
+        let config = self.get_config();
+        let mut batch = SignatureBatch::new_uncached(config.signature_scheme);
+        let are_fields_valid =
+            envelopes.zip(&commitments.0).all(|((envelope, hash), commitment)| {
+                let Commitment { block_root, proposer_index, bid } = commitment;
+                let signer = self.get_registry().get_bid_signer(bid.builder_index, *proposer_index);
+                let message =
+                    hash.and_then(|it| envelope.check_fields(it, *block_root, bid, config).ok());
+                message
+                    .zip(signer)
+                    .map(|(message, key)| batch.add([key], message, &envelope.signature))
+                    .is_some()
+            });
+        require(
+            are_fields_valid && batch.verify(),
+            "an envelope does not match its block's bid and builder",
+        )
     }
 
     /// Is `verify_payloads` for a response that may instead have the header of the first payload.
@@ -133,11 +146,14 @@ impl HistoryAnchor {
     ) -> Result<PayloadListContents, VerifyError> {
         let entries =
             ssz::decode_list_of_variable_length_items::<PayloadHeader, Vec<_>>(&response, Some(1));
-        let (Ok([header]), Some(commitment)) = (entries.as_deref(), commitments.0.first()) else {
+        let (Ok([header]), Some(_)) = (entries.as_deref(), commitments.0.first()) else {
             return self.verify_payloads(commitments, response).map(PayloadListContents::Payloads);
         };
         require(header.transaction_bytes > 0, "the header is of a payload without pieces")?;
-        self.verify_envelope(&header.envelope, header.compute_payload_hash(), commitment)?;
+        self.verify_envelopes(
+            [(&header.envelope, header.compute_payload_hash())].into_iter(),
+            commitments,
+        )?;
         Ok(PayloadListContents::Header(PartialPayload(PayloadAssembly::new(header.clone())).into()))
     }
 
@@ -155,18 +171,13 @@ impl HistoryAnchor {
         require(!envelopes.is_empty(), "the response has no payload")?;
         let offset_bytes = envelopes.len().saturating_mul(BYTES_PER_LENGTH_OFFSET);
         let mut remaining_bytes = response.slice(offset_bytes..);
-        let verify_envelope =
-            |(envelope, commitment): (&SignedExecutionPayloadEnvelope, &Commitment)| {
-                let Commitment { block_root, bid, .. } = commitment;
-                let payload_hash = envelope.message.payload.compute_hash();
-                self.verify_envelope(envelope, Some(payload_hash), commitment)?;
-                Ok((bid.slot, *block_root, remaining_bytes.split_to(envelope.ssz_bytes_len())))
-            };
-        envelopes
-            .iter()
-            .zip(&commitments.0)
-            .map(verify_envelope)
-            .collect::<Result<_, _>>()
-            .map(VerifiedPayloads)
+        let hashed_envelopes =
+            envelopes.iter().map(|it| (it, Some(it.message.payload.compute_hash())));
+        self.verify_envelopes(hashed_envelopes, commitments)?;
+        let payloads = envelopes.iter().zip(&commitments.0).map(|(envelope, commitment)| {
+            let bytes = remaining_bytes.split_to(envelope.ssz_bytes_len());
+            (commitment.bid.slot, commitment.block_root, bytes)
+        });
+        Ok(VerifiedPayloads(payloads.collect()))
     }
 }
