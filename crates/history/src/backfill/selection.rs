@@ -6,7 +6,9 @@ use rand::{Rng, RngExt};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::inventory::{Claims, Inventory, Item, ItemKind, Piece, iter_word};
-use super::limits::{MAX_PRIORITIZED_ITEMS, MAX_SCANNED_CANDIDATES, RECENT_ITEM_COUNT};
+use super::limits::{
+    MAX_PRIORITIZED_ITEMS, MAX_RANKED_RUNS, MAX_SCANNED_CANDIDATES, RECENT_ITEM_COUNT,
+};
 use crate::download::Offer;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -105,11 +107,14 @@ impl Selector {
 
     fn extend_ranks(&mut self, kind: ItemKind, end: u64) {
         let ranks = &mut self.ranks[kind as usize];
+        let (run_length, mut draw) = (end.div_ceil(MAX_RANKED_RUNS), None);
         for index in ranks.len() as u64..end {
+            draw.take_if(|_| index.is_multiple_of(run_length));
+            let draw = *draw.get_or_insert_with(|| self.random.next_u32() >> 1);
             // The minimum of these keys is twice as likely to be the newest item as the oldest.
             // A stronger bias makes joiners request the same items from the holders.
             let age = end - index;
-            let key = u64::from(self.random.next_u32() >> 1) * (end + age) / end;
+            let key = u64::from(draw) * (end + age) / end;
             ranks.push(if age <= RECENT_ITEM_COUNT { key / 64 } else { key });
         }
     }
