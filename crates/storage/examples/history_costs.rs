@@ -95,6 +95,9 @@ fn main() -> Fallible<()> {
         |name: &str, byte_count| println!("{name:<44}{:>9} bytes a slot", byte_count / slot_count);
     print_size("SSZ blocks", blocks.iter().map(|block| block.len() as u64).sum());
     print_size("chunk responses", responses.iter().map(|response| response.len() as u64).sum());
+    let read_records = || requests.iter().map(|request| reader.read_records_response(*request));
+    let record_responses = read_records().collect::<Result<Vec<_>, _>>()?;
+    print_size("records responses", record_responses.iter().map(|it| it.len() as u64).sum());
     print_size("data file", directory.path().join("data-0").metadata()?.len());
 
     let (input, mut output) = (vec![1; 64 * 1024], vec![0; 32 * 1024]);
@@ -118,6 +121,15 @@ fn main() -> Fallible<()> {
     };
     time_stage("verify_chunk, a block", blocks.len(), || {
         Ok(verify_chunks().try_for_each(|result| result.map(drop))?)
+    })?;
+    time_stage("verify_records, a block", 20 * blocks.len(), || {
+        let mut responses = (0..20).flat_map(|_| requests.iter().zip(&record_responses));
+        Ok(responses.try_for_each(|(request, response)| {
+            anchor.verify_records(*request, response.clone()).map(drop)
+        })?)
+    })?;
+    time_stage("read_records_response, a block", blocks.len(), || {
+        Ok(read_records().try_for_each(|result| result.map(drop))?)
     })?;
     let chunks = verify_chunks().collect::<Result<Vec<_>, _>>()?;
     time_stage("put_chunk and commit (wall time), a block", blocks.len(), || {

@@ -106,6 +106,11 @@ impl HistoryCoverage {
 
     /// Like `get_chunk_slot_count`, for records.
     pub fn get_record_slot_count(&self, index: u64) -> u16 {
+        if self.is_in_mask(index, |masks| masks.whole) {
+            return SLOTS_PER_CHUNK as u16;
+        } else if !self.is_in_mask(index, |masks| masks.served) {
+            return 0;
+        }
         self.find_start_part(index).map_or(0, |part| part.summary.get_request().slot_count)
     }
 
@@ -126,17 +131,28 @@ impl HistoryCoverage {
     /// slots that are backfilled, a range without a payload is left out.
     pub fn get_payload_ranges(&self) -> Vec<RangeInclusive<Slot>> {
         let backfill_slot = self.get_first_backfilled_payload_slot();
-        let has_payloads =
-            |index| self.get_entry(index).is_some_and(|it| !it.payload_slots.is_empty());
-        let mut ranges = self.collect_ranges(self.get_first_unexpired_payload_slot(), |part| {
-            let slots = self.get_absent_payload_slots(part);
-            let is_listed = part.summary.end_slot > backfill_slot
-                || slots.is_empty()
-                || has_payloads(part.summary.get_index());
-            is_listed.then_some(slots)
-        });
+        let (start_slot, mut ranges) = (self.get_first_unexpired_payload_slot(), Vec::new());
+        for index in self.iter_mask(start_slot / SLOTS_PER_CHUNK, |masks| masks.served) {
+            let is_old = get_chunk_slots(index).end <= backfill_slot;
+            if is_old && self.is_in_mask(index, |masks| masks.lacking_payloads) {
+                continue;
+            }
+            for part in self.iter_parts_of(index) {
+                let slots = self.get_absent_payload_slots(part);
+                if part.summary.end_slot > backfill_slot
+                    || slots.is_empty()
+                    || self.has_any_payload(index)
+                {
+                    self.append_part_ranges(&mut ranges, part, start_slot, slots);
+                }
+            }
+        }
         ranges.retain(|range| {
-            *range.end() >= backfill_slot || range.clone().any(|slot| self.has_payload(slot))
+            let indices = range.start() / SLOTS_PER_CHUNK..=range.end() / SLOTS_PER_CHUNK;
+            let mut slots =
+                indices.filter(|index| self.has_any_payload(*index)).flat_map(get_chunk_slots);
+            *range.end() >= backfill_slot
+                || slots.any(|slot| range.contains(&slot) && self.has_payload(slot))
         });
         ranges
     }
@@ -160,7 +176,19 @@ impl HistoryCoverage {
     pub(super) fn edit_manifest(&mut self, period: Period) -> &mut PeriodManifest {
         self.extend_manifests(period);
         self.changed_periods.insert(period);
-        Arc::make_mut(&mut self.manifests[period as usize])
+        self.get_manifest_mut(period)
+    }
+
+    fn get_manifest_mut(&mut self, period: Period) -> &mut PeriodManifest {
+        let manifest = Arc::make_mut(&mut self.manifests[period as usize]);
+        manifest.masks = Default::default();
+        manifest
+    }
+
+    /// Links are not stored, so the manifest does not count as changed.
+    pub(super) fn set_link(&mut self, index: u64, position: usize, is_linked: bool) {
+        let entries = &mut self.get_manifest_mut(index / CHUNKS_PER_PERIOD).chunks;
+        entries[index as usize % CHUNK_COUNT].parts[position].is_linked = is_linked;
     }
 
     pub(super) fn get_entry(&self, index: u64) -> Option<&ChunkEntry> {
@@ -187,7 +215,12 @@ impl HistoryCoverage {
 
     /// Yields the served parts of chunk `index` that have their blocks.
     pub(super) fn iter_block_parts_of(&self, index: u64) -> impl Iterator<Item = &Part> {
-        self.get_stored_parts(index).iter().filter(|part| part.is_served() && part.has_blocks())
+        let parts = if self.is_in_mask(index, |it| it.with_blocks) {
+            self.get_stored_parts(index)
+        } else {
+            &[]
+        };
+        parts.iter().filter(|part| part.is_served() && part.has_blocks())
     }
 
     /// Returns the served part that has `slot` with its block.
@@ -198,9 +231,11 @@ impl HistoryCoverage {
 
     /// Returns whether this node had blocks of chunk `index`, and has lost them.
     pub(super) fn has_damaged_blocks(&self, index: u64) -> bool {
-        self.get_entry(index).is_some_and(|entry| {
-            entry.has_lost_blocks || entry.parts.iter().any(|it| it.blocks == ItemState::Damaged)
-        })
+        self.is_in_mask(index, |masks| masks.damaged)
+            && self.get_entry(index).is_some_and(|entry| {
+                entry.has_lost_blocks
+                    || entry.parts.iter().any(|it| it.blocks == ItemState::Damaged)
+            })
     }
 
     /// Yields the slots with a block from `first_slot` on, up to the first slot that is not verified.
@@ -229,7 +264,8 @@ impl HistoryCoverage {
 
     /// Yields the served parts from chunk `first_index` on.
     pub(super) fn iter_parts(&self, first_index: u64) -> impl Iterator<Item = &Part> {
-        (first_index..self.get_chunk_indices().end).flat_map(|index| self.iter_parts_of(index))
+        self.iter_mask(first_index, |masks| masks.served)
+            .flat_map(|index| self.iter_parts_of(index))
     }
 
     /// Returns the served part that has `slot`.
@@ -300,27 +336,37 @@ impl HistoryCoverage {
         self.get_included_slots(part).subtract(&stored_slots.unwrap_or_default())
     }
 
-    /// Returns the verified slots from `start_slot` on, without those of `get_excluded_slots`. `None`
-    /// excludes the whole part.
-    fn collect_ranges(
-        &self,
-        start_slot: Slot,
-        get_excluded_slots: impl Fn(&Part) -> Option<SlotSet>,
-    ) -> Vec<RangeInclusive<Slot>> {
+    /// It reads no part of a whole chunk whose last block has its child in the next chunk.
+    fn collect_verified_ranges(&self) -> Vec<RangeInclusive<Slot>> {
         let mut ranges = Vec::new();
-        for part in self.iter_parts(start_slot / SLOTS_PER_CHUNK) {
-            let Some(mut excluded_slots) = get_excluded_slots(part) else { continue };
-            self.find_undecided_slot(part).inspect(|slot| excluded_slots.set(*slot, true));
-            let Range { start: mut first_slot, end } = part.summary.get_slots();
-            for end_slot in excluded_slots.iter_slots(part.summary.get_index()).chain([end]) {
-                append_range(
-                    &mut ranges,
-                    first_slot.max(start_slot)..end_slot.min(self.get_anchor_slot()),
-                );
-                first_slot = end_slot + 1;
+        for index in self.iter_mask(0, |masks| masks.served) {
+            if self.is_in_mask(index, |masks| masks.whole)
+                && self.is_in_mask(index + 1, |masks| masks.whole_and_occupied)
+            {
+                append_range(&mut ranges, get_chunk_slots(index));
+                continue;
+            }
+            for part in self.iter_parts_of(index) {
+                self.append_part_ranges(&mut ranges, part, 0, SlotSet::default());
             }
         }
         ranges
+    }
+
+    /// Appends the verified slots of `part` from `start_slot` on, without `excluded_slots`.
+    fn append_part_ranges(
+        &self,
+        ranges: &mut Vec<RangeInclusive<Slot>>,
+        part: &Part,
+        start_slot: Slot,
+        mut excluded_slots: SlotSet,
+    ) {
+        self.find_undecided_slot(part).inspect(|slot| excluded_slots.set(*slot, true));
+        let Range { start: mut first_slot, end } = part.summary.get_slots();
+        for end_slot in excluded_slots.iter_slots(part.summary.get_index()).chain([end]) {
+            append_range(ranges, first_slot.max(start_slot)..end_slot.min(self.get_anchor_slot()));
+            first_slot = end_slot + 1;
+        }
     }
 
     /// Yields every stored item but the payloads, with its period.
@@ -358,8 +404,10 @@ impl HistoryCoverage {
             are_records_complete && self.iter_missing_blocks().next().is_none();
         let is_complete = are_records_complete
             && self.iter_missing_payloads().next().is_none()
-            && !self.iter_missing_blocks().any(|request| self.has_damaged_blocks(request.index));
-        let verified_ranges = self.collect_ranges(0, |_| Some(SlotSet::default()));
+            && !self.iter_mask(0, |masks| masks.damaged).any(|index| {
+                self.has_damaged_blocks(index) && self.find_missing_blocks(index).is_some()
+            });
+        let verified_ranges = self.collect_verified_ranges();
         Arc::new(Self {
             version,
             verified_ranges,

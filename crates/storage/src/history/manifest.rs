@@ -4,6 +4,7 @@ use cassowary_history::{CHUNKS_PER_PERIOD, ChunkBranch, ChunkSummary, RowTable, 
 use cassowary_types::hash::hash_pair;
 use cassowary_types::{Decode, DecodeError, Encode, Period, Root, Slot};
 
+use super::chunk_masks::CachedMasks;
 use super::extent::Extent;
 
 /// The file of the blocks of whole chunks.
@@ -186,6 +187,8 @@ pub struct PeriodManifest {
     pub signature_slot: Slot,
     /// By `chunk_index % CHUNKS_PER_PERIOD`.
     pub chunks: Vec<ChunkEntry>,
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub masks: CachedMasks,
 }
 
 impl Default for PeriodManifest {
@@ -195,6 +198,7 @@ impl Default for PeriodManifest {
             record: ItemState::Absent,
             signature_slot: 0,
             chunks: vec![ChunkEntry::default(); CHUNK_COUNT],
+            masks: CachedMasks::default(),
         }
     }
 }

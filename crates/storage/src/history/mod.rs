@@ -5,6 +5,7 @@
 
 mod audit;
 mod cache;
+mod chunk_masks;
 mod coverage;
 mod extent;
 mod free_space;

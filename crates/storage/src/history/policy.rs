@@ -144,10 +144,14 @@ impl HistoryCoverage {
     }
 
     pub(super) fn iter_missing_blocks(&self) -> impl Iterator<Item = ChunkRequest> + '_ {
-        (0..).map_while(|index| self.anchor.as_ref()?.get_chunk_request(index)).filter(|request| {
-            self.get_chunk_slot_count(request.index) < request.slot_count
-                && self.get_record_slot_count(request.index) >= request.slot_count
-                && self.is_required(ItemKey::Blocks(request.index))
+        self.iter_mask(0, |masks| masks.served).filter_map(|index| self.find_missing_blocks(index))
+    }
+
+    pub(super) fn find_missing_blocks(&self, index: u64) -> Option<ChunkRequest> {
+        self.anchor.as_ref()?.get_chunk_request(index).filter(|request| {
+            self.get_chunk_slot_count(index) < request.slot_count
+                && self.get_record_slot_count(index) >= request.slot_count
+                && self.is_required(ItemKey::Blocks(index))
         })
     }
 
@@ -159,11 +163,9 @@ impl HistoryCoverage {
 
     pub(super) fn iter_missing_payloads(&self) -> impl Iterator<Item = PayloadRequest> + '_ {
         let first_index = self.get_first_backfilled_payload_slot() / SLOTS_PER_CHUNK;
-        let has_required_slots = move |index: &u64| {
-            *index >= first_index
-                || self.get_entry(*index).is_some_and(|it| !it.damaged_payload_slots.is_empty())
-        };
-        let indices = self.get_chunk_indices().filter(has_required_slots);
+        let damaged_indices =
+            self.iter_mask(0, |masks| masks.damaged).take_while(move |it| *it < first_index);
+        let indices = damaged_indices.chain(self.iter_mask(first_index, |masks| masks.served));
         indices.filter_map(|index| self.find_missing_payloads(index, true))
     }
 

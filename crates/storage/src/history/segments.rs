@@ -50,17 +50,21 @@ impl HistoryCoverage {
     }
 
     pub(super) fn has_any_payload(&self, segment: Segment) -> bool {
-        self.get_entry(segment).is_some_and(|entry| !entry.payload_slots.is_empty())
+        self.is_in_mask(segment, |masks| masks.with_payloads)
     }
 
     pub(super) fn has_any_block(&self, segment: Segment) -> bool {
-        self.get_stored_parts(segment).iter().any(|part| part.has_blocks())
+        self.is_in_mask(segment, |masks| masks.with_blocks)
     }
 
     /// Returns whether all blocks of `segment` are stored, and all its included payloads that are archived. A declined segment
     /// never counts: nodes that announced it to each other would all delete it.
     fn has_segment(&self, segment: Segment) -> bool {
-        let Some(part) = self.find_start_part(segment) else { return false };
+        let Some(part) =
+            self.has_any_block(segment).then(|| self.find_start_part(segment)).flatten()
+        else {
+            return false;
+        };
         segment < self.shares.first_declined_segment
             && u64::from(self.get_chunk_slot_count(segment)) == SLOTS_PER_CHUNK
             && self.find_undecided_slot(part).is_none()

@@ -100,10 +100,10 @@ impl HistoryStore {
         published.coverage = coverage.build_snapshot(published.coverage.get_version() + 1);
         drop(published);
         let data_bytes: u64 = self.free_space.values().map(|it| it.get_end_offset()).sum();
-        let parts = self.staged.get_chunk_indices().flat_map(|it| self.staged.get_stored_parts(it));
+        let masks = (0..self.staged.manifests.len() as Period).map(|it| self.staged.get_masks(it));
         metrics::gauge!("cassowary_history_data_bytes").set(data_bytes as f64);
         metrics::gauge!("cassowary_history_unlinked_chunks")
-            .set(parts.filter(|part| !part.is_linked).count() as f64);
+            .set(masks.map(|masks| masks.unlinked_part_count).sum::<u32>());
         metrics::counter!("cassowary_history_commits_total").increment(1);
     }
 }

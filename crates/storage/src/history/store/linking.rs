@@ -7,16 +7,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_history::{
-    AnchorData, CHUNKS_PER_PERIOD, PeriodRequest, VerifiedRecords, VerifyError, write_roots,
-};
+use cassowary_history::{AnchorData, PeriodRequest, VerifiedRecords, VerifyError, write_roots};
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{Period, Root, get_period};
 
 use super::{HistoryStore, ItemKind};
 use crate::StorageError;
 use crate::history::accept_unavailable;
-use crate::history::manifest::{CHUNK_COUNT, Item, Part};
+use crate::history::manifest::{Item, Part};
 
 /// Returns the chunks that the `block_roots` of `anchor` reach.
 fn get_recent_chunks(anchor: &AnchorData) -> Range<u64> {
@@ -115,10 +113,7 @@ impl HistoryStore {
                 let part = part.clone();
                 let is_linked = self.is_part_linked(&part)?;
                 if is_linked != part.is_linked {
-                    // Links are not stored, so the manifest does not count as changed.
-                    let manifest = &mut self.staged.manifests[(index / CHUNKS_PER_PERIOD) as usize];
-                    let entry = &mut Arc::make_mut(manifest).chunks[index as usize % CHUNK_COUNT];
-                    entry.parts[position].is_linked = is_linked;
+                    self.staged.set_link(index, position, is_linked);
                     if is_linked && part.has_records() {
                         self.handle_linked_part(&part);
                     }

@@ -153,6 +153,7 @@ impl HistoryStore {
         self.has_replaced_items |= entry.parts.len() < part_count;
         let position =
             entry.parts.partition_point(|old| old.summary.first_slot < summary.first_slot);
+        entry.parts.reserve_exact(1);
         entry.parts.insert(position, part.clone());
         if part.is_linked {
             self.handle_linked_part(&part);
@@ -178,7 +179,10 @@ impl HistoryStore {
 
     /// Rebuilds damaged records from the blocks of their part, which needs no peer.
     pub(super) fn repair_records(&mut self) -> Result<(), StorageError> {
-        let parts = self.staged.get_chunk_indices().flat_map(|it| self.staged.get_stored_parts(it));
+        let parts = self
+            .staged
+            .iter_mask(0, |masks| masks.damaged)
+            .flat_map(|it| self.staged.get_stored_parts(it));
         for part in Vec::from_iter(parts.filter(|it| it.records == ItemState::Damaged).cloned()) {
             let request = part.summary.get_request();
             let Some(location) = part.blocks.get_location() else { continue };
