@@ -291,6 +291,7 @@ pub fn measure_head(
     );
     let layout = Layout::new(backfill.work_directory)?;
     let lock = layout.reset()?;
+    layout.write_plan(&plan)?;
     let setup = Setup { plan: &plan, layout: &layout, history: &history, tip: None };
     plan.processes.iter().try_for_each(|process| setup.create_directories(process))?;
     rustix::fs::syncfs(&lock)?;

@@ -287,6 +287,7 @@ pub fn measure_routes(
     let history = obtain_history(&plan.scenario, backfill.cache_directory)?;
     let layout = Layout::new(backfill.work_directory)?;
     let lock = layout.reset()?;
+    layout.write_plan(&plan)?;
     let setup = Setup { plan: &plan, layout: &layout, history: &history, tip: None };
     plan.processes.iter().try_for_each(|process| setup.create_directories(process))?;
     if routes.contains(&VERIFY_HISTORY) {
