@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions, apply_block, derive_secret_key};
-use cassowary_types::{Root, SignatureScheme, SignatureSet};
+use cassowary_types::{Root, SignatureBatch, SignatureScheme, SignatureSet};
 
 const RUN_COUNT: usize = 15;
 const SET_COUNT: usize = 256;
@@ -54,7 +54,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         let votes: Vec<_> = (keys.iter().zip(builder.get_secret_keys()).take(sets.len()))
             .map(|(key, secret_key)| {
-                let message = Root::ZERO;
+                let message = Root::repeat_byte(1);
                 SignatureSet { key: *key, message, signature: scheme.sign(secret_key, message) }
             })
             .collect();
@@ -64,6 +64,24 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         measure("aggregate, per signature", sets.len(), || {
             black_box(scheme.aggregate(sets.iter().map(|set| &set.signature))).is_some()
+        });
+        let (vote, secret_key) = (votes[0], &builder.get_secret_keys()[0]);
+        scheme.prepare_message(|| vote.message);
+        measure("verify, with a prepared message", 1, || scheme.verify_batch(&[vote]));
+        measure("verify two messages, one prepared", 1, || scheme.verify_batch(&[sets[1], vote]));
+        measure("reject the first of 16 forged votes", 1, || {
+            let mut batch = SignatureBatch::new(scheme);
+            let add_forgery = |it: &SignatureSet| batch.add([&vote.key], it.message, &it.signature);
+            let indices = Vec::from_iter(votes[1..17].iter().map(add_forgery));
+            !batch.verify_claim(indices[0])
+        });
+        measure("sign and record, with a prepared message", 1, || {
+            scheme.sign_and_record([secret_key], vote.message) == vote.signature
+        });
+        measure("verify again", 1, || scheme.verify(&vote.key, vote.message, &vote.signature));
+        assert!(votes.iter().all(|vote| scheme.verify(&vote.key, vote.message, &vote.signature)));
+        measure("aggregate, per verified signature", votes.len(), || {
+            black_box(scheme.aggregate(votes.iter().map(|vote| &vote.signature))).is_some()
         });
         // Another committee in each run, so that its keys are not in the CPU's cache.
         let mut offset = 0;

@@ -6,8 +6,8 @@ use cassowary_state::{BeaconState, apply_block, verify_blocks};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlockHeader, ProposerSlashing, Root, Signature, SignedBeaconBlock,
-    SignedBeaconBlockHeader, Slot, TreeHash, get_start_slot,
+    BeaconBlockHeader, Domain, ProposerSlashing, Root, Signature, SignatureBatch,
+    SignedBeaconBlock, SignedBeaconBlockHeader, Slot, TreeHash, get_epoch, get_start_slot,
 };
 
 use super::held_block::HeldBlock;
@@ -101,9 +101,21 @@ impl Chain {
         }
         let header = block.message.compute_header();
         let root = header.tree_hash_root();
-        [None, Some(&block.signature)].into_iter().all(|signature| {
-            self.check_header(root, &header, signature, current_slot, false).is_ok()
-        })
+        self.check_header(root, &header, None, current_slot, false).is_ok()
+            && self.verify_proposer_signatures(block, root)
+    }
+
+    /// Returns whether the proposer's signature is valid. The RANDAO reveal shares its check, for a third of the cost
+    /// of another one, and the import finds it in the cache.
+    fn verify_proposer_signatures(&self, block: &SignedBeaconBlock, root: Root) -> bool {
+        let SignedBeaconBlock { message: block, signature } = block;
+        let Some(key) = self.registry.get_validator_key(block.proposer_index) else { return false };
+        let (config, epoch) = (&self.config, get_epoch(block.slot));
+        let mut batch = SignatureBatch::new(config.signature_scheme);
+        let index = batch.add([key], config.get_block_signing_root(block.slot, root), signature);
+        let randao_message = config.get_signing_root(Domain::Randao(epoch), epoch.tree_hash_root());
+        batch.add([key], randao_message, &block.body.randao_reveal);
+        batch.verify_claim(index)
     }
 
     pub(super) fn has_proposer_signature(
