@@ -150,10 +150,14 @@ def list_other_misses(node: Node, slot: int) -> list[str]:
     return [name for name, count in seat_counts.items() if count < MIN_SEAT_COUNT]
 
 
+def read_processes(directory: Path) -> dict[str, Any]:
+    processes = json.loads((directory / "cluster.json").read_text())["processes"]
+    return {process["name"]: process for process in processes}
+
+
 def measure_run(directory: Path, slot_ms: int, stack: ExitStack) -> None:
     wait_until("cluster.json", (directory / "cluster.json").exists)
-    processes = json.loads((directory / "cluster.json").read_text())["processes"]
-    by_name = {process["name"]: process for process in processes}
+    by_name = read_processes(directory)
     observer = Node(by_name["node-0"]["api_url"])
     genesis_time = int(observer.get_data("/eth/v1/beacon/genesis")["genesis_time"])
 
@@ -182,7 +186,7 @@ def measure_run(directory: Path, slot_ms: int, stack: ExitStack) -> None:
         kind, name, offset = FAULTS[index] if index < len(FAULTS) else ("", "", 0.0)
         wait_for_slot(slot + offset)
         if (kind, phase) == ("restart", 0):
-            os.kill(by_name[name]["pid"], signal.SIGTERM)
+            os.kill(read_processes(directory)[name]["pid"], signal.SIGTERM)
         elif (kind, phase) == ("restart", 1):
             stack.enter_context(run_process(by_name[name]["argv"]))
         if slot % SLOTS_PER_EPOCH == 15:
