@@ -67,7 +67,7 @@ Each clock rule was disabled in turn under chain version 1, with about 160 of th
 | --- | --- | --- |
 | A peer's much later clock makes single votes count for nothing | 0 | Deleted |
 | An early block moves the start | 0 | Deleted |
-| A peer's later clock moves S | 2 | Only under version 1 |
+| A peer's later clock moves S | 2 | Under version 2 by at most one slot. Deleting it there caused [F480](bugs/F480-own-majority-on-a-slow-clock.md) |
 | Only gossiped votes count | Not tried; it is the first fix of K32 | Only under version 1 |
 | A missing head or claimed finality prolongs the search to 16 slots | 2, which asserted that delay | Deleted. Ignoring claimed finality altogether made a node report epoch 0 beside peers with epoch 2, so it still causes the ordinary search |
 

@@ -11,6 +11,8 @@ pub const MIN_SAMPLE_SIZE: usize = 512;
 pub const MAX_UNPROVEN_LAG_SLOTS: Slot = 3;
 /// The most slots by which the clock of a lost signature was ahead of the node's.
 pub const MAX_CLOCK_LEAD_SLOTS: Slot = 2;
+/// The most slots that a peer's later clock adds to the fence of an answer with a nonce.
+pub const MAX_CLAIM_DELAY_SLOTS: Slot = 1;
 /// A data directory that lacks more of the last reported chain was restored or lost.
 pub const MAX_UNSYNCED_SLOTS: Slot = 8;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.

@@ -53,8 +53,6 @@ enum Freshness {
     Clock {
         /// Whether only votes that arrive by gossip count. Peers also store votes, and on a slow clock those look new.
         needs_live_votes: bool,
-        /// The most slots by which a peer's status was ahead of the clock.
-        claimed_lag_slots: Slot,
     },
 }
 
@@ -64,6 +62,8 @@ pub struct Wait {
     pub start_slot: Slot,
     start_clocks: Clocks,
     freshness: Freshness,
+    /// The most slots by which a peer's status was ahead of the clock.
+    claimed_lag_slots: Slot,
     /// The highest head that a peer claimed when it delivered data.
     source_head_slot: Slot,
     /// The smallest `Sync::take_clock_offset_slots`. Losing its peers does not correct a node's clock.
@@ -96,6 +96,7 @@ impl Wait {
             start_slot,
             start_clocks,
             freshness: Freshness::Slot,
+            claimed_lag_slots: 0,
             source_head_slot: 0,
             clock_offset_slots: None,
             last_current,
@@ -119,7 +120,7 @@ impl Wait {
     }
 
     pub fn needs_live_votes(&self) -> bool {
-        matches!(self.freshness, Freshness::Clock { needs_live_votes: true, .. })
+        matches!(self.freshness, Freshness::Clock { needs_live_votes: true })
     }
 
     /// Returns whether the node has started without its last reported chain, and has not got it back.
@@ -134,34 +135,30 @@ impl Wait {
     /// Returns the latest slot in which the wait can have begun, and the last one that an earlier process can have
     /// signed or reported.
     pub fn get_slots(&self, is_launch: bool) -> (Slot, Slot) {
+        // A claim can understate the clock's lag by a fraction of a slot.
+        let claimed_slot = self.start_slot + self.claimed_lag_slots + 1;
         let (start_slot, claimed_slot) = match &self.freshness {
             Freshness::Slot => (self.start_slot, 0),
             // No signature can show that a start shortly before genesis was not shortly after it.
             Freshness::Nonce(challenge) => {
                 let is_binding = |slot: &Slot| !is_launch || *slot > MAX_CLOCK_LEAD_SLOTS;
                 let max_slot = challenge.get_max_start_slot().filter(is_binding);
-                (self.start_slot.max(max_slot.unwrap_or(0)), 0)
+                let start_slot = self.start_slot.max(max_slot.unwrap_or(0));
+                // The answer's signers can all have this node's slow clock, above all if they are its own keys.
+                let max_claimed_slot = start_slot + MAX_CLOCK_LEAD_SLOTS + MAX_CLAIM_DELAY_SLOTS;
+                (start_slot, claimed_slot.min(max_claimed_slot))
             }
-            // A claim can understate the clock's lag by a fraction of a slot.
-            Freshness::Clock { claimed_lag_slots, .. } => {
-                (self.start_slot, self.start_slot + claimed_lag_slots + 1)
-            }
+            Freshness::Clock { .. } => (self.start_slot, claimed_slot),
         };
         (start_slot, claimed_slot.max(start_slot + MAX_CLOCK_LEAD_SLOTS))
     }
 
-    fn update_freshness(
-        &mut self,
-        chain: &Chain,
-        sync: &mut Sync,
-        inputs: &WaitInputs,
-        is_quick: bool,
-    ) {
+    fn update_freshness(&mut self, chain: &Chain, inputs: &WaitInputs, is_quick: bool) {
         let config = chain.get_config();
         let clock_slot = config.get_slot_at(inputs.clocks.system_time);
-        match (&mut self.freshness, has_challenges(chain, clock_slot)) {
+        match (&self.freshness, has_challenges(chain, clock_slot)) {
             _ if inputs.is_new_node || is_quick => {}
-            (Freshness::Nonce(_), _) => {}
+            (Freshness::Nonce(_), _) | (Freshness::Clock { .. }, false) => {}
             (_, true) => {
                 let start_time = self.start_clocks.boot_time;
                 self.freshness =
@@ -171,11 +168,7 @@ impl Wait {
             (Freshness::Slot, false) => {
                 let are_keys_current = inputs.keys.is_empty() || inputs.keys.is_current();
                 let needs_live_votes = !(inputs.is_record_current && are_keys_current);
-                let claimed_lag_slots = sync.take_clock_lag_slots();
-                self.freshness = Freshness::Clock { needs_live_votes, claimed_lag_slots };
-            }
-            (Freshness::Clock { claimed_lag_slots, .. }, false) => {
-                *claimed_lag_slots = sync.take_clock_lag_slots().max(*claimed_lag_slots);
+                self.freshness = Freshness::Clock { needs_live_votes };
             }
         }
     }
@@ -194,7 +187,8 @@ impl Wait {
         // What a node fetches later brings it to the start slot, while its peers have moved on.
         self.is_quick &=
             is_quick || config.get_slot_at(now) < self.start_slot + get_recent_slot_count(config);
-        self.update_freshness(chain, sync, inputs, is_quick);
+        self.update_freshness(chain, inputs, is_quick);
+        self.claimed_lag_slots = self.claimed_lag_slots.max(sync.take_clock_lag_slots());
         self.source_head_slot = self.source_head_slot.max(sync.take_source_head_slot());
         let offsets = self.clock_offset_slots.into_iter().chain(sync.take_clock_offset_slots());
         self.clock_offset_slots = offsets.min_by_key(|offset| offset.unsigned_abs());

@@ -3,7 +3,7 @@
 use cassowary_protocol::Readiness;
 use cassowary_types::p2p::Topic;
 
-use crate::network::{Directories, Network, has_nonces, select_version_1};
+use crate::network::{Directories, Network, has_nonces};
 use crate::{
     EQUAL_STAKES, assert_silent, create_network_with_backups, get_finalized_epoch,
     get_first_report, has_voted,
@@ -130,8 +130,7 @@ pub fn peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finalit
 }
 
 #[test]
-fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
-    select_version_1();
+pub fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
     let mut network = Network::new(&[100, 0, 0]);
     network.run_slots(10);
     let backup = network.create_backup(0);
@@ -150,8 +149,9 @@ fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
 
 #[test]
 pub fn peer_that_claims_a_later_time_delays_a_restart_by_a_bounded_time() {
-    for (claimed_slots, version_1_slot) in [(0, 13), (3, 15), (900, 13)] {
-        let vote_slot = if has_nonces() { 14 } else { version_1_slot };
+    // The answer with a nonce is in the slot after the start.
+    let earliest_slot = 13 + u64::from(has_nonces());
+    for (claimed_slots, vote_slot) in [(0, earliest_slot), (3, 15), (900, earliest_slot)] {
         let mut network = Network::new(&[30, 70, 0]);
         network.run_slots(10);
         let vote_count = network.hosts[0].votes.len();

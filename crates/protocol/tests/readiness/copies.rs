@@ -606,7 +606,7 @@ fn copied_node_awaits_finality_of_its_start_epoch_whose_other_holder_has_lost_it
 /// Restores host 1 beside host 2, which has been leaked, and out of reach of host 0. The last quorum has
 /// no member in the intact third of the backup's finalized state.
 fn restore_beside_a_leaked_host(stake_percentages: [u64; 3], is_data_lost: bool) -> Network {
-    // The outage below exceeds the trust period of version 2.
+    // The majority rule of version 2 keeps the outage below from raising the rate of the leak.
     select_version_1();
     let mut network = Network::new(&stake_percentages);
     network.run_slots(168);

@@ -20,6 +20,7 @@ repeat_tests! {
     clocks::clock_that_is_behind_by_less_than_a_chain_can_prove_reports_no_older_head,
     clocks::clock_lag_of_two_slots_that_every_peer_shares_repeats_no_vote,
     clocks::peer_with_the_same_clock_lag_causes_no_repeated_vote_and_no_older_finality,
+    clocks::one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots,
     clocks::peer_that_claims_a_later_time_delays_a_restart_by_a_bounded_time,
     clocks::stored_votes_of_a_peer_with_the_right_clock_are_no_evidence_beside_a_peer_with_the_same_lag,
     clocks::peer_that_claims_a_much_later_time_does_not_delay_a_start_without_majority_votes,
