@@ -35,6 +35,19 @@ An explicit number deletes without those conditions, since operators use it to f
   In the first 27 hours the retention fills, so the rate is up to 50 times too high, and a disk with under 9 GB above its reserve warns.
 - **The scrub** read everything at each start, which is hours for a whole share. It now reads the newest 256 MiB, and goes on from a random slot, so that frequent restarts do not hide the oldest data.
 
+## On processes
+
+The scenarios of `scenarios/shares/` ran on a dev build, on a machine whose load was 70 to 250. No run gave a wrong answer.
+
+| Scenario | Read back | Result |
+| --- | --- | --- |
+| `lost-regions`, `hostile-holders`, `moved-stake` | Every slot | Passed. The slowest read took 1.1, 0.6 and 0.3 s |
+| `moved-stake` without its deposits, as a control | Segments were missing | Failed, as it must |
+| `replaced-nodes` | 151,149 items | Passed. A first run of 330 slots ended after 185 of 305 segments, at a steady rate; it now has 480 |
+| `attacked-segment` | Every slot | **Failed**: among 12 hostile peers the reader needed 9.5 s for its checkpoint, and missed the limit of 14 s to its head |
+| `full-disks` | Every slot in the first run | **Failed twice**: first on a least count that assumed no missed slot, then at load 250, where its 120 ms slots did not keep the heads equal |
+| `many-nodes`, 302 processes | Every slot, from both readers | **Failed**: both missed the limit to their head, and one banned an honest peer for an announcement without a base, which ede46553 changed |
+
 ## Growth
 
 `follower_growth` at 300,000 validators gave 7.0 GB a year over 131,072 slots: 5.8 of payloads, in 8 segments, and 1.2 of records, blocks and the rest. The mean share has 6.4, so the mean is 7.6.
