@@ -128,7 +128,7 @@ impl SignerService {
 
     /// Returns the label under which `waiting` is counted if its wait does not end.
     fn find_wait_cause(&self, waiting: &WaitingRequest, now: Timestamp) -> Option<&'static str> {
-        let duty = waiting.request.get_duty().1;
+        let (slot, duty) = waiting.request.get_duty();
         if now < waiting.due_time {
             return Some(Refusal::WrongSlot.get_name());
         }
@@ -150,6 +150,20 @@ impl SignerService {
         // One node can claim any rank, so a minority only delays the request.
         if voters.is_confirmed(is_better)
             || (now < self.get_yield_end(waiting) && voters.iter_sessions().any(is_better))
+        {
+            return Some("outranked");
+        }
+        // Without new blocks, a node that has no peers ranks like the others. If it always asked first, no
+        // presence would cover their nonces. A nomination is for the presence of the next slot.
+        let presence_slot = slot.saturating_add(u64::from(duty == Duty::Nomination));
+        let is_preferred = |other: &Session| {
+            Some(other.identity) != identity
+                && Some(other.identity) == voters.select_round_robin(presence_slot)
+                && Rank::new(&other.report, clock_slot) == rank
+        };
+        if !duty.needs_permit()
+            && now < self.get_yield_end(waiting)
+            && voters.iter_sessions().any(is_preferred)
         {
             return Some("outranked");
         }

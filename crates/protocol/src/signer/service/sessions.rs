@@ -110,6 +110,13 @@ impl<'a> Voters<'a> {
         self.0.iter().copied()
     }
 
+    /// Returns the identity of one node, and that of the next node for `slot + 1`.
+    pub fn select_round_robin(&self, slot: Slot) -> Option<u64> {
+        let identities = BTreeSet::from_iter(self.iter_sessions().map(|session| session.identity));
+        let index = slot.checked_rem(identities.len() as u64)?;
+        identities.into_iter().nth(index as usize)
+    }
+
     pub fn have_answer(&self) -> bool {
         self.0.first().is_some_and(|session| session.report.has_answer)
     }

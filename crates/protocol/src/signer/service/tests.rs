@@ -11,7 +11,10 @@ use cassowary_types::{
 };
 
 use super::*;
-use crate::signer::{Member, SignRequest, SignedMessage, VoteRequest};
+use crate::signer::{
+    Member, NominationRequest, PresenceRequest, SignRequest, SignedMessage, VoteRequest,
+};
+use crate::votes::{PresenceData, PresenceMessage};
 
 /// The third slot of epoch 10.
 const SLOT: Slot = 322;
@@ -390,4 +393,62 @@ fn a_node_with_other_upgrades_gets_no_signature_and_learns_why() {
     };
     assert!(String::from_utf8_lossy(&status.status_json).contains("SignerSchedule"));
     assert_eq!(harness.run_step(), []);
+}
+
+/// Node 2 stands for one without peers, whose digest lacks the nonces of the others.
+#[test]
+fn each_of_three_equal_nodes_gets_a_nomination_and_its_presence_although_one_always_asks_first() {
+    let mut harness = Harness::new(3);
+    harness.reports = NODES.map(|_| Some(NodeReport { has_answer: false, ..create_report(9) }));
+    let (mut digests, mut challenge_roots) = (Vec::new(), Vec::new());
+    for slot in SLOT..SLOT + 4 {
+        let mut messages = harness.run_until(slot, 0);
+        for node in [2, 0, 1] {
+            let digest = Root::repeat_byte(node as u8 + 1);
+            let presence = PresenceRequest {
+                data: PresenceData { slot, ..Default::default() },
+                challenge_root: digest,
+                justified_epoch: 9,
+                subnet_starts: Vec::new(),
+            };
+            let nomination = NominationRequest { slot, digest, validator_index: 0 };
+            for request in [SignRequest::Presence(presence), SignRequest::Nomination(nomination)] {
+                messages.extend(harness.exchange(node, NodeMessage::Request(request)));
+            }
+        }
+        messages.extend(harness.run_until(slot, 2));
+        for (_, message) in messages.into_iter().filter(|(node, _)| *node == 0) {
+            let SignedMessage::Presence(message) = message else { continue };
+            match &*message {
+                PresenceMessage::Nomination(nomination) => digests.push(nomination.digest),
+                PresenceMessage::Challenged((root, _)) => challenge_roots.push(*root),
+                _ => {}
+            }
+        }
+    }
+    digests.dedup();
+    challenge_roots.dedup();
+    assert_eq!(digests, [3, 1, 2, 3].map(Root::repeat_byte));
+    assert_eq!(challenge_roots[1..], digests[..3]);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// F471. Node 2 stands for one without peers, which has a block that the others lack.
+    #[test]
+    fn a_node_with_a_later_head_gets_every_nomination() {
+        let mut harness = Harness::new(3);
+        let report = NodeReport { has_answer: false, ..create_report(9) };
+        harness.reports =
+            [0, 0, 1].map(|head_slot| Some(NodeReport { head_slot, ..report.clone() }));
+        for slot in SLOT..SLOT + 3 {
+            harness.run_until(slot, 6);
+            for node in NODES {
+                let request = NominationRequest { slot, digest: Root::ZERO, validator_index: 0 };
+                let request = NodeMessage::Request(SignRequest::Nomination(request));
+                assert_eq!(harness.exchange(node, request).is_empty(), node != 2);
+            }
+        }
+    }
 }
