@@ -110,6 +110,10 @@ impl PayloadAssembly {
         get_envelope_bytes(&self.header)
     }
 
+    pub fn has_pieces(&self) -> bool {
+        self.pieces.iter().any(Option::is_some)
+    }
+
     pub fn is_missing(&self, index: u32) -> bool {
         matches!(self.pieces.get(index as usize), Some(None))
     }

@@ -229,9 +229,16 @@ impl Fetches {
                     requester.draw_jitter(item_count / 2)
                 };
                 let item_count = (item_count - jitter).max(min_count);
+                // Shards may be arriving, and each further sender would take more of the downlink from them. So
+                // one peer sends a payload until a piece of it has arrived.
+                let others = offer.reserved.iter().filter(|fetch| fetch.peer != offer.peer);
+                let roots = others.filter_map(|fetch| fetch.subject.get_first_payload());
+                let is_new = |root: &Root| assemblies.get(root).is_some_and(|it| !it.has_pieces());
+                let new_payloads = Subject::Payloads(roots.filter(is_new).collect());
                 let mut select = |fetches: &[&[&Fetch]]| {
                     let own = fetches.iter().copied().flatten().map(|fetch| &fetch.subject);
-                    let reserved = Vec::from_iter(own.chain(&earlier_subjects));
+                    let reserved =
+                        Vec::from_iter(own.chain(&earlier_subjects).chain([&new_payloads]));
                     select_with_pieces(
                         assemblies,
                         (is_legacy, piece_time.is_some()),
@@ -269,9 +276,13 @@ impl Fetches {
                 }
             }
             for (_, fetch) in tracker.iter_in_flight() {
-                earlier_subjects.extend(
-                    (now < fetch.send_time + self.retry_delay).then(|| fetch.subject.clone()),
-                );
+                let (subject, duration) = match &fetch.subject {
+                    Subject::PayloadPiece(piece) => {
+                        (Subject::Payloads(vec![piece.root]), requester.get_slot_duration())
+                    }
+                    subject => (subject.clone(), self.retry_delay),
+                };
+                earlier_subjects.extend((now < fetch.send_time + duration).then_some(subject));
                 in_flight_count += 1;
             }
         }
