@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
-use cassowary_protocol::history::{CheckpointError, JobResult, Output};
+use cassowary_protocol::history::{CheckpointError, FetchTarget, Fetched, JobResult, Output};
 use cassowary_state::Anchor;
 use cassowary_storage::{HistoryOptions, StorageError};
 use cassowary_testnet::hostile::history::{Behaviour, Forger, ForgerOptions, Reply};
@@ -52,6 +52,8 @@ pub struct Network {
     pub queries: Vec<HistoryQuery>,
     /// Replaces the limit of each request for blocks, so that a chunk takes several responses.
     pub max_blocks_bytes: Option<u32>,
+    /// The results of the nodes' fetchers, which their reads therefore never get.
+    pub fetched: Vec<(FetchTarget, Fetched)>,
     pub forged_response_count: usize,
     pub request_count: usize,
     pub checkpoints: BTreeMap<PeerId, Result<Anchor, CheckpointError>>,
@@ -243,6 +245,9 @@ impl Network {
                 {
                     self.failures.insert(peer, error);
                 }
+                let node = self.nodes.get_mut(&peer);
+                self.fetched
+                    .extend(node.into_iter().flat_map(|it| it.service.fetcher.take_results()));
             }
             Event::Response(id, result) => {
                 let Some((sender, request)) = self.requests.remove(&id) else { return };

@@ -55,7 +55,7 @@ fn fetch_target(
     network.get_node(reader).service.fetcher.set_holders(target, holders.to_vec(), start_time);
     let results = (0..3000).find_map(|_| {
         network.run_for(Duration::from_millis(10));
-        network.get_node(reader).service.fetcher.take_results().pop()
+        network.fetched.pop()
     });
     match results.unwrap() {
         (FetchTarget::Blocks(request), Fetched::Blocks(blocks)) => {

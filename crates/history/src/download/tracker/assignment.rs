@@ -141,9 +141,14 @@ impl<S: Subject> RequestTracker<S> {
             let time = (request.send_time + SPEEDUP_FACTOR * duration).min(expiry_time);
             return time.max(request.send_time + delay);
         }
+        // In a backfill, one oversized probe can hold all the memory that a proven 0.5.3 peer needs.
+        let is_oversized_probe = self.options.urgency == Urgency::Bulk
+            && request.is_probe
+            && request.reserved_bytes > self.options.max_response_bytes;
+        let is_reliable = peer.is_proven() && !peer.has_failed();
         request.send_time
             + match request.is_suspect {
-                true if peer.is_proven() && !peer.has_failed() => Duration::ZERO,
+                is_suspect if is_reliable && (is_suspect || is_oversized_probe) => Duration::ZERO,
                 true => delay / SILENT_COPIES_PER_DELAY,
                 false => delay,
             }
