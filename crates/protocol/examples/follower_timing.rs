@@ -71,13 +71,15 @@ fn main() -> Result<()> {
         let mut timings = BTreeMap::<_, Vec<Duration>>::new();
         // The first block of a load has the votes of the previous load.
         for index in 0..=SLOTS_PER_LOAD {
-            let built = builder.build_block(&BlockOptions::default())?;
+            let options = BlockOptions { builder_index: 0, ..Default::default() };
+            let built = builder.build_block(&options)?;
             let (slot, messages) = (built.header.slot, build_gossip(&builder, load)?);
             let now = config.get_slot_time(slot, 1);
             chain.precompute(slot)?;
             if aggregate_count > 0 {
                 let bid = built.block.message.body.signed_execution_payload_bid.as_ssz_bytes();
-                pools.handle_gossip(&mut chain, Topic::Bid, &bid, now)?;
+                let outcome = pools.handle_gossip(&mut chain, Topic::Bid, &bid, now)?;
+                assert_eq!(outcome, GossipOutcome::Accept);
             }
             let mut start_time = Instant::now();
             let mut end_step = |name| {
