@@ -8,6 +8,9 @@ block. `verify_batch` was a loop, and nothing stopped a genesis key that cancels
 Figures are from `crates/state/examples/signature_cost.rs` on a fully loaded machine. The three runs
 differ by up to 1.8 times, so compare within a run.
 
+[verified-signatures.md](verified-signatures.md) has since replaced the hashed coefficients below with secret ones, and the
+search of a failed batch with a lazy one.
+
 ## Batch verification
 
 | Per signature | Run 1 | Run 2 | Run 3 |
