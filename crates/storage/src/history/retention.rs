@@ -132,6 +132,14 @@ pub struct RetentionOptions {
     pub payload_retention: Option<Retention>,
 }
 
+/// The contents of `RETENTION_FILE`. After the loss of the `SharePolicy`, an unchanged option would otherwise count as
+/// lowered, and delete the share of the lost seed.
+#[derive(Clone, Copy, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+struct RetentionBackup {
+    block_retention: Retention,
+    payload_retention: Retention,
+}
+
 /// Removes the files of the payload store whose first slot `is_deleted` accepts, and those of release 0.5.3 that end
 /// before `first_kept_slot`. Returns their bytes.
 fn delete_payload_files(
@@ -168,25 +176,21 @@ impl RetentionOptions {
     ) -> Result<Retention, StorageError> {
         let metadata = Metadata { genesis_block_root };
         let anchor_slot = metadata.read_anchor(disk)?.map(|it| it.data.header.slot);
-        let mut stored =
-            SharePolicy::read(disk, metadata)?.unwrap_or(SharePolicy::new(new_seed, anchor_slot));
-        let file_retention = match disk.open_existing_file(RETENTION_FILE)? {
-            Some(_) => metadata.read_file(disk, RETENTION_FILE)?,
-            None => Some(Retention::Auto),
-        };
-        if file_retention.is_none() {
-            tracing::warn!(
-                "the stored payload retention is damaged; keeping all stored payloads until --payload-retention is set again"
-            );
-            stored.inherited_payload_end_slot = anchor_slot.map_or(0, |slot| slot + 1);
-        }
-        let stored_retention = file_retention.unwrap_or_default();
-        let (retention, anchor_slot) =
-            (self.payload_retention.unwrap_or(stored_retention), anchor_slot.unwrap_or(0));
-        let policy = self.change_policy(
-            stored,
-            retention.get_kept_slot_count() < stored_retention.get_kept_slot_count(),
-        );
+        let backup: Option<RetentionBackup> = metadata.read_file(disk, RETENTION_FILE)?;
+        let stored = SharePolicy::read(disk, metadata)?.unwrap_or_else(|| {
+            let mut policy = SharePolicy::new(new_seed, anchor_slot);
+            if let Some(backup) = backup {
+                tracing::warn!(
+                    "the stored share is missing or damaged; drawing a new seed, keeping all stored history, and \
+                     resetting --history-share to `auto` unless this start sets it"
+                );
+                (policy.block_retention, policy.payload_retention) =
+                    (backup.block_retention, backup.payload_retention);
+            }
+            policy
+        });
+        let (policy, anchor_slot) = (self.change_policy(stored), anchor_slot.unwrap_or(0));
+        let (stored_retention, retention) = (stored.payload_retention, policy.payload_retention);
 
         let first_kept_slot = retention.get_first_kept_slot(anchor_slot);
         let deleted_bytes = delete_payload_files(disk, first_kept_slot, |slot| {
@@ -237,13 +241,17 @@ impl RetentionOptions {
         }
         tracing::info!(share = %policy.share, block_retention = %policy.block_retention, payload_retention = %retention, "history retention");
         policy.write(disk, metadata)?;
-        if Some(retention) != file_retention {
-            metadata.write_file(disk, RETENTION_FILE, 0, &retention)?;
+        let new_backup = RetentionBackup {
+            block_retention: policy.block_retention,
+            payload_retention: retention,
+        };
+        if backup != Some(new_backup) {
+            metadata.write_file(disk, RETENTION_FILE, 0, &new_backup)?;
         }
         Ok(retention)
     }
 
-    fn change_policy(self, stored: SharePolicy, is_payload_retention_lowered: bool) -> SharePolicy {
+    fn change_policy(self, stored: SharePolicy) -> SharePolicy {
         let mut policy = stored;
         match self.share {
             Some(ShareOption::Fixed(share)) => {
@@ -258,7 +266,10 @@ impl RetentionOptions {
         {
             policy.inherited_block_end_slot = 0;
         }
-        if is_payload_retention_lowered {
+        policy.payload_retention = self.payload_retention.unwrap_or(stored.payload_retention);
+        if policy.payload_retention.get_kept_slot_count()
+            < stored.payload_retention.get_kept_slot_count()
+        {
             policy.inherited_payload_end_slot = 0;
         }
         policy

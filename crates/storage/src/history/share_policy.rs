@@ -1,4 +1,4 @@
-//! A node's share and block retention, as its history directory stores them. See `docs/shares.md`.
+//! A node's share and retentions, as its history directory stores them. See `docs/shares.md`.
 
 use std::ops::Range;
 
@@ -50,6 +50,7 @@ pub(super) struct SharePolicy {
     /// An explicit share does not follow the stake.
     pub is_share_explicit: bool,
     pub block_retention: Retention,
+    pub payload_retention: Retention,
     /// Blocks and payloads before these slots were stored under another seed or under none, so no share says who else
     /// has them. They stay until the operator lowers their retention.
     pub inherited_block_end_slot: Slot,
@@ -71,6 +72,7 @@ impl Default for SharePolicy {
             share: Share::NONE,
             is_share_explicit: false,
             block_retention: Retention::All,
+            payload_retention: Retention::Auto,
             inherited_block_end_slot: 0,
             inherited_payload_end_slot: 0,
             first_archived_slot: Slot::MAX,

@@ -430,7 +430,7 @@ fn only_an_explicit_option_changes_the_stored_retention() {
     }
     disk.open_file("retention").unwrap().write_at(58, b"0").unwrap();
     disk.open_file("retention").unwrap().write_at(57, b"0").unwrap();
-    assert_eq!(apply_retention(&disk, None).payload_retention, PayloadRetention::Auto);
+    assert_eq!(apply_retention(&disk, None).payload_retention, PayloadRetention::Slots(16_000));
 }
 
 #[test]

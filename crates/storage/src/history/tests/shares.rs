@@ -156,6 +156,35 @@ fn share_survives_a_start_without_keys_or_options_and_damage_to_one_copy() {
 }
 
 #[test]
+fn payload_retention_survives_a_missing_or_damaged_retention_file() {
+    let options =
+        RetentionOptions { payload_retention: Some(Retention::All), ..Default::default() };
+    let update = create_update("0.25");
+    let disk = create_follower(options, update).1;
+    let faults: [fn(&MemoryDisk); 3] = [
+        |disk| disk.remove_file("retention").unwrap(),
+        |disk| disk.open_file("retention").unwrap().set_length(20).unwrap(),
+        |disk| ["share-0", "share-1"].into_iter().for_each(|it| disk.remove_file(it).unwrap()),
+    ];
+    for apply_fault in faults {
+        apply_fault(&disk);
+        let store = restart_and_prune(&disk, Default::default(), update);
+        check_stored(&store, is_in_share("0.25"), |_| true);
+        assert_eq!(store.get_reader().get_coverage().options.payload_retention, Retention::All);
+    }
+}
+
+#[test]
+fn unchanged_block_retention_deletes_nothing_after_the_loss_of_the_seed() {
+    let options =
+        RetentionOptions { block_retention: Some(Retention::Slots(0)), ..Default::default() };
+    let disk = create_follower(options, create_update("0.5")).1;
+    check_stored(&start_node(&disk, options), |_| true, |_| true);
+    ["share-0", "share-1"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+    check_stored(&restart_and_prune(&disk, options, create_update("0")), |_| true, |_| true);
+}
+
+#[test]
 fn history_without_a_seed_stays_until_its_retention_is_lowered() {
     let (disk, update) = (CHAIN.create_holder(LAST_SLOT).1, create_update("0.25"));
     check_stored(&restart_and_prune(&disk, Default::default(), update), |_| true, |_| true);
