@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +21,9 @@ const CHUNK_BYTES: usize = size_of::<EncodedKeyHints>();
 /// The time between two saves of the hints of new validators.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Returns the chunks that none of `files` has.
-fn load_hints(state: &BeaconState, files: &[&File]) -> Vec<usize> {
+/// Returns the chunks that no readable file of `paths` has.
+fn load_hints(state: &BeaconState, paths: &[&Path]) -> Vec<usize> {
+    let files = Vec::from_iter(paths.iter().flat_map(File::open));
     let mut encoded: EncodedKeyHints = [[0; KEY_HINT_BYTES]; _];
     let mut load_chunk = |file: &File, index: usize| {
         let bytes = encoded.as_flattened_mut();
@@ -34,7 +36,8 @@ fn load_hints(state: &BeaconState, files: &[&File]) -> Vec<usize> {
 }
 
 /// Computes the hints that no other thread has needed yet. A node that catches up needs all of them.
-fn save_hints(state: &BeaconState, file: &File, chunk_indices: &[usize]) -> io::Result<()> {
+fn save_hints(state: &BeaconState, path: &Path, chunk_indices: &[usize]) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
     let lower_priority = create_priority_hook(BACKGROUND_NICENESS);
     let thread_count = std::thread::available_parallelism()?.get().min(chunk_indices.len().max(1));
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
@@ -58,11 +61,10 @@ pub fn start_key_hints(
         return Ok(());
     }
     let path = options.data_directory.join(KEY_HINTS_FILE);
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    let genesis_file = File::open(options.genesis_file.with_file_name(KEY_HINTS_FILE)).ok();
-    let missing_indices = load_hints(&state, &Vec::from_iter(genesis_file.iter().chain([&file])));
+    let genesis_path = options.genesis_file.with_file_name(KEY_HINTS_FILE);
+    let missing_indices = load_hints(&state, &[&genesis_path, &path]);
     let save_or_warn = move |state: &BeaconState, chunk_indices: &[usize]| {
-        if let Err(error) = save_hints(state, &file, chunk_indices) {
+        if let Err(error) = save_hints(state, &path, chunk_indices) {
             tracing::warn!(%error, "cannot write {KEY_HINTS_FILE}, so the next start will be slower");
         }
         (state.get_validator_count(), state.get_key_chunk_count())
@@ -96,14 +98,17 @@ mod tests {
             ..Default::default()
         };
         let create_state = || options.create_genesis().unwrap().1.state;
-        let [genesis_file, file] = [(); 2].map(|()| tempfile::tempfile().unwrap());
-        save_hints(&create_state(), &genesis_file, &[0, 1, 2]).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let [genesis_path, path] = ["genesis", "data"].map(|name| directory.path().join(name));
+        save_hints(&create_state(), &genesis_path, &[0, 1, 2]).unwrap();
+        let genesis_file = File::options().write(true).open(&genesis_path).unwrap();
         genesis_file.write_all_at(b"damaged", CHUNK_BYTES as u64 + 100).unwrap();
 
-        let state = create_state();
-        let missing_indices = load_hints(&state, &[&genesis_file, &file]);
+        // The first path is a directory, and the last is absent.
+        let (state, paths) = (create_state(), [directory.path(), &genesis_path, &path]);
+        let missing_indices = load_hints(&state, &paths);
         assert_eq!(missing_indices, [1, 3]);
-        save_hints(&state, &file, &missing_indices).unwrap();
-        assert!(load_hints(&create_state(), &[&genesis_file, &file]).is_empty());
+        save_hints(&state, &path, &missing_indices).unwrap();
+        assert!(load_hints(&create_state(), &paths).is_empty());
     }
 }
