@@ -32,7 +32,6 @@ peer causes it too, and the live channel does not get it. So the tracker tests w
 | Copies of a silent request are never tested | On a link of 2 KB/s the first KiB takes 2.5 s, so each response had a full copy, and 63% was wasted. The copy now ends once the original is not behind. |
 | Unverified bytes of a whole payload count as progress | One peer that posed as 0.5.3 and sent junk at 500 KB/s delayed a payload by 51 s. They no longer count against a peer that sends pieces: 6.8 s. |
 | Displacing one request makes room | A trickler displaced a silent trial and so left the limit for whole items exceeded for good. The limits are now checked again after each displacement. |
-| Any peer may repeat a silent request at once | In a swarm that item is the rarest, so every peer took it first. Holders at 8 Mbit/s uploaded 1.26 copies against 1.09, and the join took 30.7 s against 27.6. In a backfill, only an idle peer repeats it now. |
 | All peers send a payload's pieces from the start | Beside shards on a nearly full downlink, up to eight senders took the link from them, and a follower's head differed for 24 s. One peer now sends until a piece has arrived. |
 
 One payload of 10 MB at 3 MB/s, behind 12 peers that posed as 0.5.3 and streamed junk, took 18 to 38 s with the old scheduler, and 4.2 to 4.4 s after the sixth step.
@@ -51,7 +50,7 @@ The two probe credits, for claims with and without gaps, became one: every holde
 
 ## Mass joins
 
-`simulate-join` with seeds 10 and 11, one run each, against release 0.5.3. They precede the change for silent requests above. A chunk of records has 77 KB.
+`simulate-join` with seeds 10 and 11, one run each, against release 0.5.3. A chunk of records has 77 KB.
 
 | Join | p99 over the bound | 0.5.3 | Block at joiners, p99 | 0.5.3 |
 | --- | --- | --- | --- | --- |
@@ -60,3 +59,6 @@ The two probe credits, for claims with and without gaps, became one: every holde
 | The same with 30 hostile peers, and a sixth behind NAT | 1.21 | 1.25 | 115 ms | 120 ms |
 | One joiner beside 24 holders at 1 Gbit/s, 4,219 of 77 KB | 1.09 | 1.11 | 120 ms | 111 ms |
 | 20 joiners, holders at 8 Mbit/s, 1,000 of 77 KB | 1.59 | 1.43 | 97 ms | 97 ms |
+
+In those runs holders uploaded too many copies, 1.26 against 1.09 in the last. The first guess was that every peer repeated a silent request, whose item is the rarest. Leaving that to idle peers,
+as 0.5.3 did, changed no digit. The simulator's holders recorded their uploads as blocks and announced those of records, so they named none. That is corrected; the table precedes it.

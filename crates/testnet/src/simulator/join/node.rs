@@ -71,7 +71,7 @@ impl Default for SwarmNode {
 }
 
 pub fn build_chunk_query(index: u64) -> HistoryQuery {
-    HistoryQuery::Chunk(ChunkRequest { index, slot_count: 0, has_branch: true })
+    HistoryQuery::Records(ChunkRequest { index, slot_count: 0, has_branch: true })
 }
 
 pub fn decode_message<Message: Decode>(bytes: &[u8]) -> Result<Message> {
