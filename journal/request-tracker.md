@@ -61,4 +61,4 @@ The two probe credits, for claims with and without gaps, became one: every holde
 | 20 joiners, holders at 8 Mbit/s, 1,000 of 77 KB | 1.59 | 1.43 | 97 ms | 97 ms |
 
 In those runs holders uploaded too many copies, 1.26 against 1.09 in the last. The first guess was that every peer repeated a silent request, whose item is the rarest. Leaving that to idle peers,
-as 0.5.3 did, changed no digit. The simulator's holders recorded their uploads as blocks and announced those of records, so they named none. That is corrected; the table precedes it.
+as 0.5.3 did, changed no digit. The simulator's holders recorded their uploads as blocks and announced those of records, so they named none. With that corrected, the last row has 1.45 and 1.10 copies, and the second 1.15.
