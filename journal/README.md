@@ -422,7 +422,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K26](bugs/K26-hostile-claims-delay-a-start.md): one hostile key or peer delays a start
 - [K27](bugs/K27-node-exits-on-damage.md): a running node exits on damage that its next start repairs
 - [K28](bugs/K28-repair-restores-whole-chain.md): a repair, or a start without a summary, restores the whole unfinalized chain
-- [K29](bugs/K29-wiped-node-without-a-state-source.md): a wiped node waits if no peer has a state that it trusts (open)
+- [K29](bugs/K29-wiped-node-without-a-state-source.md): a wiped node waits if no peer has a state that it trusts
 - [K30](bugs/K30-stalled-disk-stops-head.md): a stalled disk stops the head
 - [K31](bugs/K31-clock-drifts-ahead.md): a clock that drifts ahead locks validators out
 - [K32](bugs/K32-false-duplicate-stop.md): a restored node on a slow clock stops for duplicate keys

@@ -1,0 +1,26 @@
+# Key hints
+
+## Problem
+
+A BLS public key is a point's x coordinate and one bit. A sum needs y, which costs a square root of 14 µs. Release 0.5.3 computed one for every key at each start, and kept
+the key and its point in a hash table: 4.2 CPU seconds and 72 MiB for 300,000 validators, and 17 s and 290 MiB for a million.
+
+## Options
+
+| Option | Memory a key, beside the registry's 48 bytes | Result |
+| --- | --- | --- |
+| A memory-mapped file of affine points, with a checksum | 96 | Not built. Damage after the check changes verdicts, a read error is a SIGBUS, and a file from elsewhere still needs each point checked |
+| Points of the active validators on the heap, and the registry in a mapped file | 48 in all for an exited key, which is then cold | Not built. It is the only one whose memory does not grow with exits, so it is the next step for 2,000,000 registered keys |
+| **y alone, for validators that have not exited** | 48 | Chosen. x costs one field multiplication at each use, against six for the addition |
+| Fetch y from peers during a join | | Not built: 48 MB for a million keys take longer on a home link than the square roots on four cores |
+
+A hint is checked against its key when it is loaded: the curve's equation and the sign. So the file needs no checksum, no fsync and no trust, and the same reader takes
+the copy that `genesis` writes beside the genesis file. The hints belong to a chunk of the key list and are replaced with it, so no fork can pair a key with another's hint.
+
+The first use of a chunk computes it if the background threads have not. I first kept the old order, with the next committees first. That gains nothing: a node that catches up by one epoch needs every key.
+
+Keys outside a registry, such as a light client's committee, keep a cache of 2,048 hints.
+
+## Measured
+
+MEASURED
