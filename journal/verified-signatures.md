@@ -21,7 +21,7 @@ it derives from the scalar, so a wrong secret key still fails. A separate signer
 | A committee's key by complement, also for gossip | Not built: the complement needs the full sum first. With parts, gossip's sum is the only one. The stand-in keeps the complement. |
 | Prepared Miller lines | Not built: `blst` cannot share squarings between a prepared loop and another. By operation counts, one shared loop is cheaper. |
 | The envelope's signature beside the fsync | Not built: the store would hold an unverified envelope, which a restart would count. |
-| The envelope's signature at the end of the ciphertext (chosen) | It is verified before the reveal. A skippable zstd frame keeps the format. Whoever knows a whole payload can now reveal it. |
+| The envelope's signature at the end of the ciphertext | Built in d5e6166a, and removed. It is verified before the reveal, and a skippable zstd frame keeps the format. But whoever knows or guesses a payload can then reveal it, also one that its builder withholds. The figures below include it, so a reveal now costs one more check. |
 | The RANDAO reveal in the proposer's check (chosen) | The head gains one check less a second pairing, and each hop loses that pairing. On paths of several hops it is about neutral. |
 | Secret 64-bit coefficients from the system (chosen) | Half the multiplications of hashed 128-bit ones. A verdict depends on them with probability 2^-64, so simulations stay repeatable. |
 

@@ -1,14 +1,12 @@
 //! A ciphertext is one zstd frame of the encoded envelope, under ChaCha20 with a zero nonce. It
-//! needs no tag: the payload hash in the bid authenticates the result. A skippable frame can follow, whose
-//! content encrypts to the envelope's signature, so that nodes verify that before the reveal.
+//! needs no tag: the payload hash in the bid authenticates the result.
 
+use cassowary_types::Root;
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Root, Signature};
 use chacha20::ChaCha20;
 use chacha20::cipher::{KeyIvInit, StreamCipher};
 
 pub(crate) const COMPRESSION_LEVEL: i32 = 1;
-const SKIPPABLE_FRAME_MAGIC: u32 = 0x184d_2a50;
 
 fn apply_cipher(key: Root, bytes: &mut [u8]) {
     ChaCha20::new(&key.0.into(), &Default::default()).apply_keystream(bytes);
@@ -19,25 +17,6 @@ pub fn encrypt_envelope(envelope: &[u8], key: Root) -> std::io::Result<Vec<u8>> 
     let mut bytes = zstd::bulk::compress(envelope, COMPRESSION_LEVEL)?;
     apply_cipher(key, &mut bytes);
     Ok(bytes)
-}
-
-/// Like `encrypt_envelope`, and the result ends with `signature` in the clear. Whoever knows the whole payload
-/// can then reveal it.
-pub fn encrypt_with_signature(
-    envelope: &[u8],
-    signature: &Signature,
-    key: Root,
-) -> std::io::Result<Vec<u8>> {
-    let mut bytes = zstd::bulk::compress(envelope, COMPRESSION_LEVEL)?;
-    bytes.extend([SKIPPABLE_FRAME_MAGIC, signature.0.len() as u32].map(u32::to_le_bytes).concat());
-    apply_cipher(key, &mut bytes);
-    bytes.extend_from_slice(signature.0.as_slice());
-    Ok(bytes)
-}
-
-/// Returns the bytes where `encrypt_with_signature` puts the signature. They are arbitrary in another ciphertext.
-pub fn read_trailing_signature(ciphertext: &[u8]) -> Option<Signature> {
-    Some(Signature(ciphertext.last_chunk()?.into()))
 }
 
 /// Returns `None` unless `ciphertext` decrypts to a zstd frame that states a size within the limit

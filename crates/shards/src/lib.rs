@@ -19,9 +19,7 @@ use cassowary_types::merkle::{MerkleTree, fold_branch};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{Decode, Encode, PayloadHeader, Root, SignedPayloadSeal};
 
-pub use self::cipher::{
-    decrypt_envelope, encrypt_envelope, encrypt_with_signature, read_trailing_signature,
-};
+pub use self::cipher::{decrypt_envelope, encrypt_envelope};
 #[cfg(feature = "testing")]
 pub use self::inconsistent::split_with_wrong_parity;
 pub use self::layout::{

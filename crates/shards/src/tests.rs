@@ -97,17 +97,6 @@ fn seal_beyond_a_limit_or_with_another_ciphertext_is_refused() {
 }
 
 #[test]
-fn trailing_signature_is_readable_without_the_key_and_changes_no_plaintext() {
-    let envelope = create_envelope(20_000, 1);
-    let signature = cassowary_types::Signature([7; 96].into());
-    let ciphertext = crate::encrypt_with_signature(&envelope, &signature, KEY).unwrap();
-    assert_eq!(crate::read_trailing_signature(&ciphertext), Some(signature));
-    assert!(ciphertext.starts_with(&encrypt_envelope(&envelope, KEY).unwrap()));
-    assert_eq!(decrypt_envelope(ciphertext, KEY), Some(envelope));
-    assert_eq!(crate::read_trailing_signature(&[0; 95]), None);
-}
-
-#[test]
 fn only_the_key_decrypts_and_the_result_is_bounded() {
     let envelope = create_envelope(20_000, 1);
     let ciphertext = encrypt_envelope(&envelope, KEY).unwrap();

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cassowary_api::schema::BidParent;
-use cassowary_shards::{compute_shard_root, encrypt_with_signature};
+use cassowary_shards::{compute_shard_root, encrypt_envelope};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
@@ -109,8 +109,7 @@ impl PayloadSigner {
     ) -> Option<SealedPayload> {
         let (message, secret) = (&envelope.message, self.key.secret_key.0.as_slice());
         let key = hash_parts(&[b"seal", secret, message.beacon_block_root.as_slice()]);
-        let ciphertext =
-            encrypt_with_signature(&envelope.encode(), &envelope.signature, key).ok()?;
+        let ciphertext = encrypt_envelope(&envelope.encode(), key).ok()?;
         let message = PayloadSeal {
             slot: message.payload.slot,
             beacon_block_root: message.beacon_block_root,

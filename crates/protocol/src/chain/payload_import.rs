@@ -7,8 +7,8 @@ use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{
     Domain, EnvelopeError, ExecutionPayloadBid, ExecutionPayloadEnvelope, MAX_CIPHERTEXT_BYTES,
-    PayloadAttestationData, PayloadHeader, PayloadSeal, PublicKey, Root, Signature,
-    SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, TreeHash, get_epoch, get_start_slot,
+    PayloadAttestationData, PayloadHeader, PublicKey, Root, SignedExecutionPayloadEnvelope,
+    SignedPayloadSeal, Slot, TreeHash, get_epoch, get_start_slot,
 };
 
 use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, SyncMode};
@@ -134,31 +134,18 @@ impl Chain {
         result.err().unwrap_or(ImportOutcome::Imported)
     }
 
-    /// Returns what the envelope of the block `beacon_block_root` with `bid` signs.
-    fn compute_envelope_message(&self, beacon_block_root: Root, bid: &ExecutionPayloadBid) -> Root {
-        let (payload, builder_index) = (Default::default(), bid.builder_index);
-        let envelope = ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root };
-        self.config.get_signing_root(Domain::Builder, envelope.compute_root(bid.payload_hash))
-    }
-
-    /// Returns whether `signature` is that of the envelope that `seal` hides. The import of that envelope then
-    /// finds it in the cache.
-    pub(crate) fn verify_envelope_ahead(&self, seal: &PayloadSeal, signature: &Signature) -> bool {
-        let root = seal.beacon_block_root;
-        self.find_bid_and_signer(root, seal.slot).is_ok_and(|(bid, signer)| {
-            let message = self.compute_envelope_message(root, &bid);
-            self.config.signature_scheme.verify(signer, message, signature)
-        })
-    }
-
     /// Hashes to the curve what the builder and the PTC will sign, if the head has the slot of `bid`.
     pub(crate) fn prepare_reveal_messages(&self, bid: &ExecutionPayloadBid) {
         let (config, head) = (&self.config, self.get_head());
         if head.slot != bid.slot {
             return;
         }
-        let (beacon_block_root, slot) = (head.root, head.slot);
-        config.signature_scheme.prepare_message(|| self.compute_envelope_message(head.root, bid));
+        let (beacon_block_root, slot, builder_index) = (head.root, head.slot, bid.builder_index);
+        config.signature_scheme.prepare_message(|| {
+            let payload = Default::default();
+            let envelope = ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root };
+            config.get_signing_root(Domain::Builder, envelope.compute_root(bid.payload_hash))
+        });
         config.signature_scheme.prepare_message(|| {
             let data = PayloadAttestationData { beacon_block_root, slot, payload_present: true };
             config.get_signing_root(Domain::for_ptc_vote(&data), data.tree_hash_root())

@@ -388,7 +388,6 @@ impl Importer {
             self.pending.release_for_block(root);
         }
         self.import_detached(context)?;
-        self.verify_trailing_signatures();
         let (mut allowance, mut needs_batch) = (MAX_READY_MESSAGES_PER_CALL, true);
         while allowance > 0 {
             if needs_batch {

@@ -4,12 +4,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use cassowary_shards::{decrypt_envelope, read_trailing_signature};
+use cassowary_shards::decrypt_envelope;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Decode, Root, SIGNED_SEAL_BYTES, SealKey, Signature, SignedPayloadSeal, Slot, Timestamp,
-    compute_key_hash,
+    Decode, Root, SIGNED_SEAL_BYTES, SealKey, SignedPayloadSeal, Slot, Timestamp, compute_key_hash,
 };
 
 use super::{Admission, Dependency, Importer};
@@ -27,8 +26,6 @@ struct Entry {
     /// Empty once it has been decrypted.
     ciphertext: Option<Bytes>,
     key: Option<Root>,
-    /// The end of the ciphertext, until `verify_trailing_signatures` takes it.
-    trailing_signature: Option<Signature>,
 }
 
 #[derive(Default)]
@@ -68,10 +65,7 @@ impl Importer {
                 })?;
                 let entry = self.find_seal_entry(seal, now)?;
                 let is_new = entry.ciphertext.is_none();
-                if is_new {
-                    let ciphertext = entry.ciphertext.insert(body.slice(SIGNED_SEAL_BYTES..));
-                    entry.trailing_signature = read_trailing_signature(ciphertext);
-                }
+                entry.ciphertext.get_or_insert(body.slice(SIGNED_SEAL_BYTES..));
                 is_new
             }
             Topic::SealKey => {
@@ -108,24 +102,9 @@ impl Importer {
                 return Err(admission);
             }
         }
-        let entry = Entry {
-            seal,
-            has_header: false,
-            ciphertext: None,
-            key: None,
-            trailing_signature: None,
-        };
+        let entry = Entry { seal, has_header: false, ciphertext: None, key: None };
         let entry = self.seals.entries.entry(slot).or_insert(entry);
         if entry.seal == seal { Ok(entry) } else { Err(Admission::Ignored) }
-    }
-
-    /// Verifies the envelope's signature at the end of each new ciphertext whose key has not arrived.
-    pub(super) fn verify_trailing_signatures(&mut self) {
-        for entry in self.seals.entries.values_mut().filter(|entry| entry.key.is_none()) {
-            if let Some(signature) = entry.trailing_signature.take() {
-                self.chain.verify_envelope_ahead(&entry.seal.message, &signature);
-            }
-        }
     }
 
     /// Stores the payload of each ciphertext whose key has arrived. If that is not the payload,

@@ -119,15 +119,6 @@ fn payload_is_stored_once_ciphertext_and_key_have_arrived_in_any_order() {
 }
 
 #[test]
-fn only_the_signature_of_the_envelope_verifies_before_the_reveal() {
-    let fixture = Fixture::new();
-    let [(_, bytes), ..] = fixture.seal_envelope(1);
-    let seal: SignedPayloadSeal = cassowary_types::Decode::from_ssz_bytes(&bytes).unwrap();
-    let verify = |signature| fixture.importer.chain.verify_envelope_ahead(&seal.message, signature);
-    assert_eq!([&fixture.built.envelope.signature, &seal.signature].map(verify), [true, false]);
-}
-
-#[test]
 fn seal_and_key_before_their_block_are_forwarded_after_it() {
     let mut fixture = Fixture::without_block();
     let [seal, ciphertext, key] = fixture.seal_envelope(1);
