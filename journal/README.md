@@ -31,6 +31,9 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [trust-period](trust-period.md): The trust period
 - [upgrades](upgrades.md): Scheduled upgrades
 - [state-archive](state-archive.md): The state archive
+- [key-hints](key-hints.md): Key hints
+- [nonce](nonce.md): Nonces through a graph of hashes
+- [verified-signatures](verified-signatures.md): Verifying no signature twice
 
 ## Storage and history
 
@@ -48,6 +51,11 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [authenticated-log](authenticated-log.md): A log that one scan can trust
 - [payload-store](payload-store.md): One place for a payload
 - [history-parts](history-parts.md): Parts, records and one manifest
+- [archive-files](archive-files.md): Archive files
+- [reads-on-demand](reads-on-demand.md): Reads on demand
+- [records](records.md): Joining from records
+- [request-tracker](request-tracker.md): One request tracker for all downloads
+- [shares](shares.md): Shares: when a default may delete
 
 ## Network and node
 
@@ -75,6 +83,10 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [builder-machine](builder-machine.md): The builder as a state machine
 - [operation-pool](operation-pool.md): The operation pool
 - [wallet](wallet.md): The wallet
+- [holder-lookup](holder-lookup.md): Finding the holders of a segment, and copies against erasure coding
+- [key-management](key-management.md): Keystores, histories and changes of keys
+- [rewards](rewards.md): Rewards and missed duties
+- [signer](signer.md): A signer that serves several nodes
 
 ## Tests and reviews
 
@@ -394,6 +406,13 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F422](bugs/F422-rust-log-silences-the-log.md): an empty or misspelt RUST_LOG silenced the log
 - [F427](bugs/F427-beacon-api-details.md): three departures from the Beacon API
 - [F460](bugs/F460-payload-secret-had-one-durable-copy.md): One flipped bit after a power loss lost a whole payload segment
+- [F423](bugs/F423-keys-directory-without-keys.md): a wrong `--keys-dir` gives a synced node without validators
+- [F461](bugs/F461-upgraded-nodes-stopped-beside-a-late-majority.md): With just over half of the stake late for an upgrade, finality never returned
+- [F470](bugs/F470-isolated-node-takes-presence.md): a node without peers takes its signer's presence
+- [F471 (open)](bugs/F471-isolated-node-with-later-head.md): a node without peers and with a later head takes its signer's presence
+- [F480](bugs/F480-own-majority-on-a-slow-clock.md): a node with a majority and a slow clock votes twice under chain version 2
+- [F490](bugs/F490-missing-retention-file.md): A missing retention file deleted an archive (fixed)
+- [F491](bugs/F491-lost-seed-lowers-block-retention.md): A lost seed made an unchanged block retention delete the share (fixed)
 - [K1](bugs/K1-restored-majority.md): restored and stale nodes take each other for evidence
 - [K2](bugs/K2-restore-with-clock-set-back.md): a restore with the clock set back looks like a quick restart
 - [K3](bugs/K3-quick-restart-on-slow-clock.md): a quick restart on a slow clock reverts finality

@@ -23,4 +23,8 @@ Keys outside a registry, such as a light client's committee, keep a cache of 2,0
 
 ## Measured
 
-MEASURED
+Development build, a lone node, on a machine with a load of 70, where a square root took about 24 µs. With 300,000 validators, a first start without any hints took 8.0 CPU seconds,
+and two restarts 0.68 and 0.74, each including 24 s of running. The PSS was 70 to 71 MiB. With a million, one restart took 1.65 s. Both miss the target of 0.5 s on that machine.
+
+In the profile of that restart, checking the hints took about 30%, page faults 25%, and hashing, mostly of the keys, 13%. The check converts each point back to compare its sign;
+comparing bytes would save about two fifths of it. Storing the keys' subtree roots would save most of the hashing.
