@@ -21,6 +21,7 @@ pub use jobs::{Job, JobOutput};
 pub use key::BuilderKey;
 pub use policy::{
     BuilderPolicy, FixedPolicy, LogNormalPolicy, PayloadPlan, RevealDecision, RevealMode,
+    compute_mean_payload_bytes,
 };
 pub use progress::{MIN_PUBLISHER_BID_VALUE, Progress};
 pub use publisher::{Publication, PublishError, PublishOptions, publish_packed, publish_payloads};

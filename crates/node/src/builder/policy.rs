@@ -136,13 +136,23 @@ pub struct LogNormalPolicy {
     pub reveal_mode: RevealMode,
 }
 
+fn compute_sigma(median_bytes: usize, p99_bytes: usize) -> f64 {
+    (p99_bytes as f64 / median_bytes.max(1) as f64).max(1.0).ln() / NORMAL_P99
+}
+
+/// Returns an upper bound of the mean size that a `LogNormalPolicy` draws.
+pub fn compute_mean_payload_bytes(median_bytes: usize, p99_bytes: usize) -> f64 {
+    let variance = compute_sigma(median_bytes, p99_bytes).powi(2);
+    (median_bytes as f64 * (variance / 2.0).exp()).min(MAX_PAYLOAD_BYTES as f64)
+}
+
 impl BuilderPolicy for LogNormalPolicy {
     fn plan_payload(&self, slot: Slot) -> PayloadPlan {
         let seed = hash_parts(&[b"plan", &self.seed.to_le_bytes(), &slot.to_le_bytes()]);
         let mut random = Xoshiro256PlusPlus::from_seed(seed.0);
-        let median = self.median_bytes as f64;
-        let sigma = (self.p99_bytes as f64 / median.max(1.0)).max(1.0).ln() / NORMAL_P99;
-        let byte_count = median * (sigma * random.sample::<f64, _>(StandardNormal)).exp();
+        let sigma = compute_sigma(self.median_bytes, self.p99_bytes);
+        let byte_count =
+            self.median_bytes as f64 * (sigma * random.sample::<f64, _>(StandardNormal)).exp();
         PayloadPlan {
             byte_count: (byte_count as usize).min(MAX_PAYLOAD_BYTES),
             is_compressible: true,

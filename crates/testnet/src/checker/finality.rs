@@ -6,7 +6,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Checkpoint, Root, get_epoch, get_start_slot};
 
 use super::block_tree::BlockTree;
-use super::{Analysis, Promise, Report};
+use super::{Analysis, Milestone, Promise, Report};
 
 /// `is_final_report` says that the reporting node stopped before its blocks could be fetched.
 fn check_ancestry(
@@ -72,7 +72,7 @@ pub(super) fn check_finality(analysis: &Analysis, report: &mut Report) {
     let expected_epoch = end_epoch.saturating_sub(scenario.checks.finality_lag_epochs);
     // The generated history itself can end in a stretch without finality.
     let is_due = expected_epoch >= start_epoch && end_epoch >= scenario.checks.finality_lag_epochs;
-    for process in analysis.iter_settled_nodes().filter(|_| is_due) {
+    for process in analysis.iter_settled_nodes(Milestone::FirstHead).filter(|_| is_due) {
         let epoch = highest.get(&process.index).map(|(checkpoint, _)| checkpoint.epoch);
         analysis.require_if_undisturbed(
             report,

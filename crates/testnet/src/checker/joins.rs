@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::record::Observation;
-use super::{Analysis, Promise, Report};
-use crate::devnet::plan::Plan;
+use super::{Analysis, Milestone, Promise, Report, TransferRates};
 use crate::devnet::scenario::{MIN_ATTACKED_HISTORY_SLOTS, Role};
 use crate::hostile::history::Behaviour;
 
@@ -66,10 +65,12 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
             *outcome = (behaviour, true, outcome.2 || banned_peers.contains(peer_id));
         }
     }
-    let has_backfilling_joiner = analysis.iter_settled_nodes().any(|node| {
-        let slot_count = plan.get_class(node).get_history_limit().min(plan.scenario.history_slots);
-        node.role == Role::Joiner && slot_count >= MIN_ATTACKED_HISTORY_SLOTS
-    });
+    let has_backfilling_joiner =
+        analysis.iter_settled_nodes(Milestone::CompleteHistory).any(|node| {
+            let slot_count =
+                plan.get_class(node).get_history_limit().min(plan.scenario.history_slots);
+            node.role == Role::Joiner && slot_count >= MIN_ATTACKED_HISTORY_SLOTS
+        });
     for (name, (behaviour, has_attacked, is_banned)) in outcomes {
         analysis.require_if_undisturbed(report, has_attacked, Promise::Coverage, || {
             format!("no {name} peer got to attack a node")
@@ -81,33 +82,6 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
             format!("{name} peers sent forged data, and no node banned one")
         });
     }
-}
-
-/// Returns the shortest time in which every joiner can have `byte_count` bytes, in milliseconds.
-fn compute_bandwidth_bound_ms(plan: &Plan, byte_count: u64) -> f64 {
-    // In bytes per millisecond, the lower of the link's rate and the node's own limit.
-    let convert_rate = |link_mbit: Option<f64>, limit_mbit: Option<u64>| {
-        let rates = link_mbit.into_iter().chain(limit_mbit.map(|mbit| mbit as f64));
-        rates.fold(f64::INFINITY, f64::min) * 125.0
-    };
-    let (mut holder_upload, mut joiner_upload) = (0.0, 0.0);
-    let (mut download, mut joiner_count) = (f64::INFINITY, 0.0);
-    for process in plan.processes.iter().filter(|process| plan.get_class(process).has_history) {
-        let (class, link) = (plan.get_class(process), plan.get_link(process));
-        let upload = convert_rate(link.map(|link| link.up_mbit), class.upload_mbit);
-        match process.role {
-            Role::Node => holder_upload += upload,
-            Role::Joiner => {
-                joiner_upload += upload;
-                joiner_count += 1.0;
-                download = download
-                    .min(convert_rate(link.map(|link| link.down_mbit), class.download_mbit));
-            }
-            _ => {}
-        }
-    }
-    byte_count as f64
-        / download.min(holder_upload).min((holder_upload + joiner_upload) / joiner_count)
 }
 
 pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
@@ -135,9 +109,11 @@ pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
             _ => {}
         }
     }
-    for process in
-        analysis.iter_settled_nodes().filter(|process| run.plan.get_class(process).has_history)
+    for process in analysis
+        .iter_settled_nodes(Milestone::CompleteHistory)
+        .filter(|process| run.plan.get_class(process).has_history)
     {
+        report.add_count("joiners_due", (process.role == Role::Joiner).into());
         let is_complete = is_complete.get(&process.index) == Some(&true);
         analysis.require_if_undisturbed(report, is_complete, Promise::Progress, || {
             format!("{} did not complete its backfill", process.name)
@@ -146,8 +122,8 @@ pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
 
     let mut figures: BTreeMap<&str, Vec<f64>> = BTreeMap::new();
     let smallest_download = downloads.values().copied().filter(|byte_count| *byte_count > 0).min();
-    let bound_ms =
-        smallest_download.map(|byte_count| compute_bandwidth_bound_ms(run.plan, byte_count));
+    let rates = TransferRates::without_live_payloads(run.plan);
+    let bound_ms = smallest_download.map(|byte_count| rates.compute_join_bound_ms(byte_count));
     let bound_ms = bound_ms.filter(|bound_ms| bound_ms.is_normal());
     for process in run.plan.processes.iter().filter(|process| process.role == Role::Joiner) {
         let process_timeline = &timeline.processes[process.index];

@@ -5,6 +5,7 @@ mod block_tree;
 mod builders;
 mod chain;
 mod convergence;
+mod deadlines;
 mod duties;
 mod faults;
 mod finality;
@@ -39,11 +40,11 @@ use record::{Observation, Record, StatusSample};
 pub use report::{Distribution, Outcome, PayloadGroup, Promise, Report, Violation};
 
 use self::block_tree::BlockTree;
+use self::deadlines::{Milestone, TransferRates};
 pub(crate) use self::hosts::find_missed_slots;
 use self::hosts::{RecordingEnd, find_recording_ends};
 use self::timeline::Timeline;
 use crate::devnet::plan::{Plan, ProcessPlan};
-use crate::devnet::scenario::FaultKind;
 use crate::generator::SlotTruth;
 
 /// A finished run.
@@ -104,6 +105,7 @@ struct Analysis<'a> {
     run: &'a Run<'a>,
     tree: BlockTree<'a>,
     timeline: Timeline,
+    rates: TransferRates<'a>,
     /// By host index.
     ends: Vec<RecordingEnd>,
     /// Whole slots that any host recorded: fewer than planned after an interrupt.
@@ -115,7 +117,8 @@ impl<'a> Analysis<'a> {
         let ends = find_recording_ends(run);
         let slot_count = ends.iter().map(|end| end.count_slots(run)).max().unwrap_or(0);
         let (tree, timeline) = (BlockTree::new(run), Timeline::new(run, &ends));
-        Self { run, tree, timeline, ends, slot_count }
+        let rates = TransferRates::beside_live_payloads(run.plan);
+        Self { run, tree, timeline, rates, ends, slot_count }
     }
 
     fn get_end_time_us(&self) -> u64 {
@@ -144,19 +147,17 @@ impl<'a> Analysis<'a> {
         report.waive(promise, || format!("{}, but {cause}", describe()));
     }
 
-    /// Yields the honest nodes that must have caught up and backfilled: those that were recorded
+    /// Yields the honest nodes that must have reached `milestone`: those that were recorded
     /// until the end, and that no scheduled fault has disturbed for long enough before it.
-    fn iter_settled_nodes(&self) -> impl Iterator<Item = &'a ProcessPlan> {
+    fn iter_settled_nodes(&self, milestone: Milestone) -> impl Iterator<Item = &'a ProcessPlan> {
         let plan = self.run.plan;
-        let last_slot = self.slot_count as f64 - plan.scenario.get_settling_slots();
         plan.processes.iter().filter(move |process| {
-            let mut faults = plan.faults.iter().filter(|fault| {
-                fault.settings.kind != FaultKind::PauseProposals && fault.affects(process.index)
-            });
+            let faults = plan.iter_disturbances(process);
+            let slot = faults.map(|fault| fault.slots.end).fold(process.start_slot, f64::max);
             self.ends[process.host_index].count_slots(self.run) == plan.scenario.slots
                 && process.is_honest_node()
-                && process.start_slot <= last_slot
-                && faults.all(|fault| fault.slots.end <= last_slot)
+                && slot + self.rates.compute_settling_slots(process, milestone, slot)
+                    <= self.slot_count as f64
         })
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cassowary_types::{Head, get_epoch};
 
 use super::record::{ExitCause, Observation};
-use super::{Analysis, Promise, Report, Run};
+use super::{Analysis, Milestone, Promise, Report, Run};
 use crate::devnet::plan::ProcessPlan;
 use crate::devnet::scenario::KeysState;
 
@@ -67,8 +67,7 @@ fn find_earliest_head_slot(run: &Run, process: &ProcessPlan, start_slot: f64) ->
 /// P5 omits a node until its first head, so that is due once no fault or start has happened for the
 /// settling time.
 fn check_first_head_times(analysis: &Analysis, report: &mut Report) {
-    let Analysis { run, timeline, ends, .. } = analysis;
-    let settling_slots = run.plan.scenario.get_settling_slots();
+    let Analysis { run, timeline, rates, ends, .. } = analysis;
     let starts = run.plan.processes.iter().map(|process| process.start_slot..process.start_slot);
     let mut disturbances =
         Vec::from_iter(run.plan.faults.iter().map(|fault| fault.slots.clone()).chain(starts));
@@ -77,9 +76,11 @@ fn check_first_head_times(analysis: &Analysis, report: &mut Report) {
         let process = &timeline.processes[plan.index];
         for &start_us in &process.start_times_us {
             let start_slot = run.get_run_slot(start_us).max(0.0);
-            let due_slot = find_earliest_head_slot(run, plan, start_slot) + settling_slots;
+            let get_due_slot =
+                |slot| slot + rates.compute_settling_slots(plan, Milestone::FirstHead, slot);
+            let due_slot = get_due_slot(find_earliest_head_slot(run, plan, start_slot));
             let due_slot = disturbances.iter().fold(due_slot, |due_slot, it| {
-                if it.start < due_slot { due_slot.max(it.end + settling_slots) } else { due_slot }
+                if it.start < due_slot { due_slot.max(get_due_slot(it.end)) } else { due_slot }
             });
             let is_on_time = due_slot > ends[plan.host_index].count_slots(run) as f64
                 || process.find_first_head(&(start_us..run.get_time_us(due_slot))).is_some();
@@ -134,7 +135,7 @@ pub(super) fn check_restarts(analysis: &Analysis, report: &mut Report) {
             });
         }
     }
-    for process in analysis.iter_settled_nodes() {
+    for process in analysis.iter_settled_nodes(Milestone::FirstHead) {
         let head = timeline.processes[process.index].get_head(analysis.get_end_time_us());
         analysis.require_if_undisturbed(report, head.is_some(), Promise::Progress, || {
             format!("{} reported no head at the end of the run", process.name)

@@ -381,6 +381,16 @@ impl Plan {
         })
     }
 
+    /// Yields the faults after which `process` may have to catch up.
+    pub fn iter_disturbances(
+        &self,
+        process: &ProcessPlan,
+    ) -> impl Iterator<Item = &ScheduledFault> {
+        let index = process.index;
+        let faults = self.faults.iter().filter(move |fault| fault.affects(index));
+        faults.filter(|fault| fault.settings.kind != FaultKind::PauseProposals)
+    }
+
     /// Returns the slots of `fault`, counted from genesis.
     pub fn get_chain_slots(&self, fault: &ScheduledFault) -> Range<Slot> {
         let offset = self.scenario.history_slots;

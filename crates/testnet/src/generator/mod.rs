@@ -30,6 +30,7 @@ use cassowary_types::{
 
 pub use self::ground_truth::{GroundTruth, SlotTruth};
 pub use self::ledger::LedgerOptions;
+pub(crate) use self::workload::get_payload_p99_bytes;
 
 /// Part of the cache key. Increase it when the same options yield a different chain.
 const GENERATOR_VERSION: u32 = 2;

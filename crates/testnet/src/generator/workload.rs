@@ -30,6 +30,12 @@ pub fn get_first_retained_slot(options: &GeneratorOptions) -> Slot {
     (options.slot_count.saturating_sub(MAX_UNFINALIZED_SLOT_COUNT))
         .saturating_sub(options.payload_retention.unwrap_or(u64::MAX))
 }
+
+/// The retained payloads have the spread of the reference load.
+pub fn get_payload_p99_bytes(median_bytes: usize) -> usize {
+    median_bytes.saturating_mul(60) / 13
+}
+
 const SLASHING_PROBABILITY: f64 = 1.0 / 50_000.0;
 /// Smaller networks get no slashing, so that a long history does not use up their validators.
 const MIN_SLASHING_VALIDATOR_COUNT: usize = 4096;
@@ -77,7 +83,7 @@ impl Workload {
             reveal_mode: Default::default(),
             seed: options.seed,
             median_bytes,
-            p99_bytes: median_bytes * 60 / 13,
+            p99_bytes: get_payload_p99_bytes(median_bytes),
             reveal_offset: Duration::ZERO,
         });
         let first_retained_slot = get_first_retained_slot(options);

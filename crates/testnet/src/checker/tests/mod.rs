@@ -2,6 +2,7 @@
 
 mod builders;
 mod coverage;
+mod deadlines;
 mod figures;
 mod ledger;
 

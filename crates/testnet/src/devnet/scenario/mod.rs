@@ -195,9 +195,11 @@ impl Scenario {
         }
     }
 
-    /// Returns the undisturbed time in which a node must catch up and backfill.
-    pub fn get_settling_slots(&self) -> f64 {
-        (10_000 + 2 * self.slot_ms + self.history_slots / 2) as f64 / self.slot_ms as f64
+    /// Returns the undisturbed time in which a node must catch up and backfill, if its transfers may
+    /// take `transfer_ms`. Verification runs beside them.
+    pub fn get_settling_slots(&self, transfer_ms: f64) -> f64 {
+        let verification_ms = (self.history_slots / 2 + self.validators as u64 / 200) as f64;
+        (10_000.0 + verification_ms.max(transfer_ms)) / self.slot_ms as f64 + 2.0
     }
 
     /// Returns the slot before which `read_back_slot` reads. The slots before it can be finalized when the first read starts.
@@ -211,7 +213,7 @@ impl Scenario {
     /// Returns whether a joiner backfills for long enough to meet a hostile peer.
     pub fn has_attackable_backfill(&self) -> bool {
         self.history_slots >= MIN_ATTACKED_HISTORY_SLOTS
-            && self.slots as f64 >= self.get_settling_slots()
+            && self.slots as f64 >= self.get_settling_slots(0.0)
             && self.classes.iter().any(|class| class.role == Role::Joiner && class.count > 0)
     }
 

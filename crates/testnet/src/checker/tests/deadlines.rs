@@ -1,0 +1,61 @@
+//! A joiner's deadlines follow its bytes and the rates of the links.
+
+use super::*;
+use crate::devnet::scenario::Scenario;
+
+/// 100 Mbit/s are 12.5 MB in each slot of the fixture.
+fn create_fixture(configure: impl FnOnce(&mut Scenario)) -> Fixture {
+    let mut fixture = Fixture::new("");
+    let mut scenario = fixture.plan.scenario.clone();
+    scenario.classes[1].download_mbit = Some(100);
+    configure(&mut scenario);
+    fixture.plan = Plan::new(scenario, fixture.plan.hosts.clone(), 9000).unwrap();
+    fixture
+}
+
+#[track_caller]
+fn assert_first_head_deadline(expected_slot: u64, configure: impl FnOnce(&mut Scenario)) {
+    let mut fixture = create_fixture(configure);
+    let is_kept = |record: &Record| {
+        record.process != JOINER
+            || !matches!(record.observation, Observation::Head(_) | Observation::Status(_))
+            || record.time_us >= START_TIME_US + (expected_slot - 1) * 1_000_000
+    };
+    fixture.records.retain(is_kept);
+    fixture.assert_passes();
+    fixture.remove_records(JOINER, expected_slot - 1..expected_slot + 1);
+    fixture.assert_violates(Promise::Progress, &format!("had no head by slot {expected_slot}."));
+}
+
+#[test]
+fn first_head_deadline_follows_the_payloads_after_the_checkpoint() {
+    assert_first_head_deadline(16, |_| {});
+    // 96 payloads of 1.24 MB take 9.5 s.
+    assert_first_head_deadline(31, |scenario| scenario.history_payload_bytes = Some(1_000_000));
+}
+
+#[test]
+fn first_head_deadline_follows_the_checkpoint_and_the_upload_of_the_holders() {
+    // 11 MB take 11 s from two holders of 4 Mbit/s.
+    assert_first_head_deadline(34, |scenario| {
+        scenario.validators = 1_000_000;
+        scenario.classes[0].upload_mbit = Some(4);
+    });
+}
+
+#[test]
+fn backfill_is_due_only_if_the_link_can_carry_it_and_the_head_is_due_anyway() {
+    let create_stalled_run = |payload_retention| {
+        let mut fixture = create_fixture(|scenario| {
+            scenario.history_payload_bytes = Some(100_000);
+            scenario.payload_retention = payload_retention;
+        });
+        fixture.add_status(JOINER, 63.8, |status| status.is_history_complete = false);
+        fixture
+    };
+    create_stalled_run(2000).assert_violates(Promise::Progress, "did not complete its backfill");
+    let mut fixture = create_stalled_run(3000);
+    fixture.assert_passes();
+    fixture.add(JOINER, 63.9, Observation::Unreachable);
+    fixture.assert_violates(Promise::Progress, "joiner-0 reported no head at the end");
+}
