@@ -5,6 +5,7 @@ use cassowary_types::{
     Allocation, Epoch, Gwei, NetworkConfig, Parameters, Root, Schedule, SecretKey, SignatureScheme,
     Upgrade,
 };
+use rayon::prelude::*;
 
 use crate::fields::GWEI_PER_INCREMENT;
 use crate::{Anchor, GenesisError, GenesisLedger, GenesisParameters, create_genesis};
@@ -105,6 +106,7 @@ impl GenesisOptions {
         GenesisParameters::check_counts(self.validator_count, self.builder_count)?;
         let derive_keys = |count: usize, derive_secret: fn(u64, u64) -> SecretKey| {
             (0..count as u64)
+                .into_par_iter()
                 .map(|index| derive_secret(self.seed, index))
                 .map(|secret_key| self.signature_scheme.derive_public_key(&secret_key))
                 .collect()

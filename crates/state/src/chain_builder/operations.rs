@@ -1,6 +1,9 @@
 //! The chain builder's operations, for the slot after its head.
 
+use std::ops::Range;
+
 use cassowary_types::*;
+use rayon::prelude::*;
 
 use super::{
     ChainBuilder, create_list, derive_account_secret_key, derive_builder_secret_key,
@@ -60,37 +63,44 @@ impl ChainBuilder {
         }
     }
 
-    /// Yields deposits of the keys of the next free indices. It assumes that each pending deposit with
-    /// the key of its future index is registered, and that every other one is refunded.
-    fn iter_deposits(
-        &self,
-        role: Role,
-        account_index: u64,
-        amount: Gwei,
-    ) -> impl Iterator<Item = Deposit> {
+    /// Returns the next free index. It assumes that each pending deposit with the key of its future
+    /// index is registered, and that every other one is refunded.
+    fn find_free_index(&self, role: Role) -> u64 {
         let scheme = self.config.signature_scheme;
         let pending_deposits = self.state.iter_pending_deposits().filter(|it| it.role == role);
         let registered_count = self.state.get_registry().get_keys(role).len() as u64;
-        let first_index = pending_deposits.fold(registered_count, |index, deposit| {
+        pending_deposits.fold(registered_count, |index, deposit| {
             index
                 + u64::from(deposit.key == scheme.derive_public_key(&self.derive_key(role, index)))
-        });
-        let owner = self.derive_account_key(account_index);
-        (first_index..).map(move |index| {
-            Deposit::new(role, &self.derive_key(role, index), &owner, amount, &self.config)
         })
     }
 
     /// Returns deposits for the next `count` validator indices. A block can include one such action.
     pub fn build_deposits(&self, account_index: u64, count: usize, increments: u64) -> Action {
-        let deposits =
-            self.iter_deposits(Role::Validator, account_index, increments * GWEI_PER_INCREMENT);
-        Action::Deposit(Deposits { deposits: create_list(deposits.take(count).collect()) })
+        let first_index = self.find_free_index(Role::Validator);
+        self.build_deposits_at(account_index, first_index..first_index + count as u64, increments)
+    }
+
+    /// Returns deposits of the keys of the validators with `indices`.
+    pub fn build_deposits_at(
+        &self,
+        account_index: u64,
+        indices: Range<u64>,
+        increments: u64,
+    ) -> Action {
+        let (owner, amount) =
+            (self.derive_account_key(account_index), increments * GWEI_PER_INCREMENT);
+        let deposits = indices.into_par_iter().map(|index| {
+            let key = derive_secret_key(self.seed, index);
+            Deposit::new(Role::Validator, &key, &owner, amount, &self.config)
+        });
+        Action::Deposit(Deposits { deposits: create_list(deposits.collect()) })
     }
 
     /// Returns the registration of the next builder index. A block can include one such action.
     pub fn build_builder_registration(&self, account_index: u64, amount: Gwei) -> Action {
-        let deposit = self.iter_deposits(Role::Builder, account_index, amount).next();
-        Action::RegisterBuilder(deposit.expect("the indices are unbounded"))
+        let key = derive_builder_secret_key(self.seed, self.find_free_index(Role::Builder));
+        let owner = self.derive_account_key(account_index);
+        Action::RegisterBuilder(Deposit::new(Role::Builder, &key, &owner, amount, &self.config))
     }
 }

@@ -135,8 +135,9 @@ impl LedgerWorkload {
         let state = builder.get_state();
         let max_count = self.churn_budget.1.min(MaxDeposits::U64);
         self.churn_budget.1 -= max_count;
-        let pending_count = state.get_validator_count() - state.get_activated_count()
-            + state.iter_pending_deposits().count();
+        // Every pending deposit is of an earlier call, and will be registered.
+        let key_count = state.get_validator_count() + state.iter_pending_deposits().count();
+        let pending_count = key_count - state.get_activated_count();
         let staying_count = state.get_activated_count() - state.get_exit_request_count();
         let exiting_count = state.get_active_count() - staying_count;
         let queued_count = pending_count.max(exiting_count) as u64;
@@ -151,8 +152,8 @@ impl LedgerWorkload {
         let owner_change = Subjects::new(Role::Validator, unowned_indices.map(|(index, _)| index))
             .map(|subjects| Action::SetOwner(OwnerChange { owner, subjects }));
         let exit = Subjects::new(Role::Validator, exit_indices).map(Action::Exit);
-        let deposits =
-            builder.build_deposits(STAKING_ACCOUNT, deposit_count as usize, MIN_STAKE_INCREMENTS);
+        let indices = key_count as u64..key_count as u64 + deposit_count;
+        let deposits = builder.build_deposits_at(STAKING_ACCOUNT, indices, MIN_STAKE_INCREMENTS);
         let by_subjects =
             owner_change.into_iter().chain(exit).map(|it| builder.sign_as_subjects(it));
         by_subjects.chain([builder.sign_operation(STAKING_ACCOUNT, deposits)]).collect()
