@@ -1,7 +1,9 @@
 //! What an outside client observed during a run.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use cassowary_types::p2p::PeerId;
 use cassowary_types::{BeaconBlock, Checkpoint, Epoch, Head, Root, Slot, TreeHash, iter_set_bits};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,8 @@ pub enum Observation {
     HostUsage {
         busy_percent: u8,
         available_mib: u64,
+        #[serde(default)]
+        shares: HostShares,
     },
 
     // The launcher's view of a process.
@@ -49,6 +53,8 @@ pub enum Observation {
         fault_index: usize,
     },
     Usage(UsageSample),
+    /// Recorded with each `Usage` and each `Stage`.
+    Activity(Box<ActivitySample>),
 
     // A node's event stream.
     /// Only the earliest announcement on each host is recorded.
@@ -62,6 +68,12 @@ pub enum Observation {
 
     // A node's answers.
     Status(Box<StatusSample>),
+    /// A node that has started during the run has entered this stage.
+    Stage {
+        name: String,
+        /// From peers, since the process started.
+        received_bytes: u64,
+    },
     /// A status request failed after one that had succeeded.
     Unreachable,
     /// The status no longer lists all of a range that it listed before.
@@ -120,6 +132,8 @@ pub enum Observation {
         target_peer_id: Option<String>,
     },
     Vote(VoteSample),
+    /// The node's network thread has received a message, or the node has published it.
+    Hop(HopSample),
     /// A hostile builder misuses the seal of this block.
     BuilderAttack {
         root: Root,
@@ -219,6 +233,49 @@ pub struct UsageSample {
     pub peak_rss_kib: u64,
     /// User and system time since the process started.
     pub cpu_ms: u64,
+}
+
+/// The use of a host's cores since the previous sample, in percent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct HostShares {
+    pub user: u8,
+    /// Includes interrupts.
+    pub kernel: u8,
+    /// Taken by the hypervisor.
+    pub steal: u8,
+    /// Idle while a thread waited for a disk.
+    pub disk: u8,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ActivitySample {
+    pub user_ms: u64,
+    pub kernel_ms: u64,
+    pub written_kib: u64,
+    /// By name, the ms for which the living threads have run, and have waited for a core.
+    pub threads: BTreeMap<String, [u64; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TracedMessage {
+    Block,
+    SealKey,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HopSample {
+    pub message: TracedMessage,
+    pub slot: Slot,
+    /// `get_peer_tag` of the sender, or `None` for the publisher.
+    pub sender_tag: Option<Tag>,
+    /// The time until the verdict that let the network thread forward the message.
+    pub check_us: u32,
+}
+
+pub fn get_peer_tag(peer: PeerId) -> Tag {
+    shorten_root(peer.0.into())
 }
 
 /// What some of a node's validators signed as members of the committee of `slot`.

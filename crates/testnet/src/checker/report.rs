@@ -50,6 +50,7 @@ pub struct Distribution {
     pub missing_count: usize,
     pub min: f64,
     pub p50: f64,
+    pub p90: f64,
     pub p99: f64,
     pub max: f64,
 }
@@ -138,6 +139,7 @@ impl Distribution {
             missing_count: samples.iter().filter(|(value, _)| value.is_infinite()).count(),
             min: get_percentile(0),
             p50: get_percentile(50),
+            p90: get_percentile(90),
             p99: get_percentile(99),
             max: get_percentile(100),
         }
@@ -207,13 +209,13 @@ impl fmt::Display for Report {
             self.figures.keys().chain(self.counts.keys()).map(String::len).max().unwrap_or(0) + 1;
         writeln!(
             formatter,
-            "{:<width$}       min       p50       p99       max  samples",
+            "{:<width$}       min       p50       p90       p99       max  samples",
             "figure"
         )?;
-        for (name, Distribution { sample_count, min, p50, p99, max, .. }) in &self.figures {
+        for (name, Distribution { sample_count, min, p50, p90, p99, max, .. }) in &self.figures {
             writeln!(
                 formatter,
-                "{name:<width$}{min:>10.1}{p50:>10.1}{p99:>10.1}{max:>10.1}{sample_count:>9}"
+                "{name:<width$}{min:>10.1}{p50:>10.1}{p90:>10.1}{p99:>10.1}{max:>10.1}{sample_count:>9}"
             )?;
         }
         for (name, count) in &self.counts {

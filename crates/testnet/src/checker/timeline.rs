@@ -160,6 +160,14 @@ impl Timeline {
             process.outages.extend(gaps.map(|slots| run.get_times_us(slots)));
         }
         for fault in &run.plan.faults {
+            // A node follows other rules from the upgrade until it installs it.
+            if fault.settings.installs_upgrade {
+                let slots = run.plan.scenario.get_last_upgrade_slot()..fault.slots.end;
+                let times_us = run.get_times_us(slots);
+                for index in fault.sides.keys().filter(|_| !times_us.is_empty()) {
+                    processes[*index].outages.push(times_us.clone());
+                }
+            }
             if matches!(
                 fault.settings.kind,
                 FaultKind::Pause | FaultKind::Clock | FaultKind::NoDescriptors

@@ -43,7 +43,7 @@ pub(super) fn check_usage(Analysis { run, .. }: &Analysis, report: &mut Report) 
             Observation::Traffic { byte_count } => {
                 traffic.entry(record.process).or_default().push((record.time_us, byte_count))
             }
-            Observation::HostUsage { busy_percent, available_mib } => {
+            Observation::HostUsage { busy_percent, available_mib, .. } => {
                 figures.entry("host_cpu_percent".into()).or_default().push(busy_percent.into());
                 figures.entry("host_available_mib".into()).or_default().push(available_mib as f64);
             }

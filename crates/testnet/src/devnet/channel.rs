@@ -15,6 +15,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tokio::sync::mpsc;
 
 use super::environment::FaultWindow;
+use super::hops::HopTracer;
 use super::observations::ObservationLog;
 use super::scenario::VoteLoad;
 use crate::checker::record::{Observation, VoteSample, shorten_root};
@@ -34,6 +35,7 @@ pub(super) struct FaultyChannel {
     /// Without it, events take no detour through the channel's task.
     pub filters_events: bool,
     pub records_votes: bool,
+    pub hops: Option<Mutex<HopTracer>>,
     pub log: Arc<ObservationLog>,
     /// The newest subnet votes of other nodes. A node publishes them again if they arrived early.
     pub received_votes: Mutex<VecDeque<Bytes>>,
@@ -76,6 +78,7 @@ impl FaultyChannel {
     ) -> Option<()> {
         loop {
             let event = events.recv().await?;
+            self.hops.iter().for_each(|hops| hops.lock().observe_event(&event));
             match &event {
                 NetworkEvent::Gossip { topic: Topic::SubnetVote(_), body, .. } => {
                     let mut votes = self.received_votes.lock();
@@ -119,6 +122,7 @@ impl FaultyChannel {
                     continue;
                 }
             };
+            let hop = self.hops.as_ref().and_then(|hops| hops.lock().observe_command(&command));
             let mut send_times = Vec::new();
             if let NetworkCommand::Publish { topic, body } = &command {
                 if self.records_votes
@@ -145,6 +149,7 @@ impl FaultyChannel {
             if send_times.is_empty() {
                 network.send(command).await.ok()?;
             }
+            hop.into_iter().for_each(|(time, hop)| self.log.append_at(time, Observation::Hop(hop)));
         }
     }
 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use cassowary_types::NetworkConfig;
 
 use super::layout::Layout;
 use super::plan::ProcessPlan;
@@ -105,6 +106,10 @@ impl FaultedDirectories<'_> {
             DiskState::Empty => fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data))?,
             DiskState::Damaged => change_files(&data.join(store), prefix, flip_bits)?,
             DiskState::Truncated => change_files(&data.join(store), prefix, truncate_to_half)?,
+        }
+        if self.fault.installs_upgrade {
+            let config = NetworkConfig::load(&self.layout.get_network_file())?;
+            config.save(&self.layout.get_own_network_file(self.process))?;
         }
         let keys = self.layout.get_keys_directory(self.process);
         match self.fault.keys {

@@ -131,6 +131,7 @@ pub fn build_environment(directory: &Path, name: &str) -> anyhow::Result<Environ
             payload_drops: member.list_windows(FaultKind::DropPayloads),
             filters_events: plan.needs_event_filter(process),
             records_votes: plan.scenario.recording.votes,
+            hops: plan.scenario.recording.times.then(Default::default),
             log,
             received_votes: Default::default(),
         };

@@ -72,6 +72,11 @@ impl Layout {
         self.0.join(NETWORK_FILE)
     }
 
+    /// The network file of a process that upgrades late. It has its own schedule beside it.
+    pub fn get_own_network_file(&self, process: &ProcessPlan) -> PathBuf {
+        self.get_process_directory(process).join(NETWORK_FILE)
+    }
+
     pub fn get_cluster_file(&self) -> PathBuf {
         self.0.join("cluster.json")
     }

@@ -8,6 +8,7 @@ mod disk;
 pub mod environment;
 mod faulty_disk;
 pub(crate) mod gap_detector;
+mod hops;
 pub mod html_report;
 pub(crate) mod layout;
 pub mod ledger;
@@ -162,7 +163,10 @@ impl DevnetOptions {
             "the start time has passed; choose a later one"
         );
         setup.history.write_network_directory(&config, setup.layout.get_root())?;
-        Ok(())
+        setup.write_outdated_network_files(
+            &config,
+            self.hosts.as_ref().map_or(0, |it| it.host_index),
+        )
     }
 
     fn create_directories(

@@ -391,6 +391,11 @@ impl Plan {
         faults.filter(|fault| fault.settings.kind != FaultKind::PauseProposals)
     }
 
+    /// Returns whether `process` starts without the last upgrade of the schedule.
+    pub fn upgrades_late(&self, process: &ProcessPlan) -> bool {
+        self.iter_own_faults(process, FaultKind::Kill).any(|fault| fault.settings.installs_upgrade)
+    }
+
     /// Returns the slots of `fault`, counted from genesis.
     pub fn get_chain_slots(&self, fault: &ScheduledFault) -> Range<Slot> {
         let offset = self.scenario.history_slots;
@@ -413,6 +418,7 @@ impl Plan {
     /// Returns whether the messages that `process` receives pass through a `FaultyChannel`.
     pub fn needs_event_filter(&self, process: &ProcessPlan) -> bool {
         (self.scenario.recording.votes && process.has_duties())
+            || self.scenario.recording.times
             || self.iter_own_faults(process, FaultKind::DropPayloads).next().is_some()
     }
 

@@ -1,5 +1,6 @@
 //! Starts, measures and stops the processes of a test network.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -11,7 +12,7 @@ use rustix::process::{
     Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, kill_process, prlimit, waitid,
 };
 
-use crate::checker::record::UsageSample;
+use crate::checker::record::{ActivitySample, HostShares, Observation, UsageSample};
 
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -102,23 +103,48 @@ pub fn read_usage(pid: u32) -> Option<UsageSample> {
     })
 }
 
+/// Reads what the process `pid` has spent its time on, or `None` if it has ended.
+pub fn read_activity(pid: u32) -> Option<ActivitySample> {
+    let process = procfs::process::Process::new(pid.try_into().ok()?).ok()?;
+    let mut threads: BTreeMap<String, [u64; 2]> = BTreeMap::new();
+    for task in process.tasks().ok()?.flatten() {
+        let (Ok(stat), Ok(times)) = (task.stat(), task.schedstat()) else { continue };
+        let name = if task.tid == task.pid { "main".into() } else { stat.comm };
+        let [running_ms, queued_ms] = threads.entry(name).or_default();
+        *running_ms += times.sum_exec_runtime / 1_000_000;
+        *queued_ms += times.run_delay / 1_000_000;
+    }
+    let stat = process.stat().ok()?;
+    let [user_ms, kernel_ms] =
+        [stat.utime, stat.stime].map(|it| it * 1000 / procfs::ticks_per_second());
+    let written_kib = process.io().map_or(0, |io| io.write_bytes / 1024);
+    Some(ActivitySample { user_ms, kernel_ms, written_kib, threads })
+}
+
 /// Measures the use of this machine.
 #[derive(Default)]
 pub struct HostMeter {
-    previous_ticks: Option<(u64, u64)>,
+    /// In the order of `HostShares`, and then idle.
+    previous_ticks: Option<[u64; 5]>,
 }
 
 impl HostMeter {
-    /// Returns the busy share of all cores since the last call in percent, and the available
-    /// memory in MiB. The first call returns `None`.
-    pub fn read_usage(&mut self) -> Option<(u8, u64)> {
+    /// Returns the use since the last call. The first call returns `None`.
+    pub fn read_usage(&mut self) -> Option<Observation> {
         let time = procfs::KernelStats::current().ok()?.total;
-        let idle = time.idle + time.iowait.unwrap_or(0);
-        let interrupts: u64 = [time.irq, time.softirq, time.steal].into_iter().flatten().sum();
-        let busy = time.user + time.nice + time.system + interrupts;
-        let (previous_busy, previous_idle) = self.previous_ticks.replace((busy, idle))?;
-        let (busy, idle) = (busy.saturating_sub(previous_busy), idle.saturating_sub(previous_idle));
-        let available_bytes = procfs::Meminfo::current().ok()?.mem_available?;
-        Some(((100 * busy).checked_div(busy + idle)? as u8, available_bytes >> 20))
+        let [irq, softirq, steal, disk] =
+            [time.irq, time.softirq, time.steal, time.iowait].map(Option::unwrap_or_default);
+        let totals = [time.user + time.nice, time.system + irq + softirq, steal, disk, time.idle];
+        let previous = self.previous_ticks.replace(totals)?;
+        let ticks: [u64; 5] =
+            std::array::from_fn(|index| totals[index].saturating_sub(previous[index]));
+        let tick_count = ticks.iter().sum::<u64>().max(1);
+        let get_percent = |ticks: u64| (100 * ticks / tick_count) as u8;
+        let [user, kernel, steal, disk, _] = ticks.map(get_percent);
+        Some(Observation::HostUsage {
+            busy_percent: get_percent(ticks[..3].iter().sum()),
+            available_mib: procfs::Meminfo::current().ok()?.mem_available? >> 20,
+            shares: HostShares { user, kernel, steal, disk },
+        })
     }
 }

@@ -31,6 +31,7 @@ const MAX_STATUS_LATENCY: Duration = Duration::from_secs(2);
 const POLL_PHASE: f64 = 0.95;
 /// Ends the requests for an orphaned block that no node has any longer.
 const MAX_BLOCK_REQUEST_COUNT: u32 = 256;
+const RECEIVED_BYTES_METRIC: &str = "cassowary_network_received_bytes_total";
 
 type Ranges = Vec<(Slot, Slot)>;
 
@@ -119,6 +120,17 @@ fn convert_status(status: &Status) -> StatusSample {
     }
 }
 
+/// Returns what a node with `status` is waiting for.
+fn get_stage_name(status: &Status) -> String {
+    match (status.head, &status.readiness.wait_reason) {
+        (None, Some(reason)) => reason.clone(),
+        (None, None) => status.readiness.state.to_string(),
+        _ if !status.history.complete => "backfill".into(),
+        _ if !status.history.share_complete => "share".into(),
+        _ => "complete".into(),
+    }
+}
+
 /// Returns the first time after `now` at which all recorders poll, and the index of that poll.
 pub fn get_next_poll(
     scenario: &Scenario,
@@ -189,7 +201,7 @@ impl Recorder {
         let stored_ranges = std::fs::read(&self.ranges_file).unwrap_or_default();
         let mut ranges: Ranges = serde_json::from_slice(&stored_ranges).unwrap_or_default();
         let mut previous: Option<StatusSample> = None;
-        let mut banned_peers = HashSet::new();
+        let (mut banned_peers, mut stage_name) = (HashSet::new(), String::new());
         let get_stage = |status: &StatusSample| (status.head.is_some(), status.is_history_complete);
         loop {
             // All recorders poll at the same instants, so that their digests can be compared.
@@ -211,6 +223,7 @@ impl Recorder {
                 continue;
             };
             let sample = convert_status(&status);
+            self.record_stage(response_time, &mut stage_name, get_stage_name(&status)).await;
             self.record_ranges(response_time, &mut ranges, status.history.verified_ranges).await;
             if previous_stage != Some(get_stage(&sample)) {
                 self.record_status(response_time, sample).await;
@@ -256,6 +269,17 @@ impl Recorder {
 
     async fn record_status(&self, time: Timestamp, sample: StatusSample) {
         self.sink.record_at(time.as_micros() as u64, Observation::Status(sample.into())).await;
+    }
+
+    async fn record_stage(&self, time: Timestamp, previous_name: &mut String, name: String) {
+        if std::mem::replace(previous_name, name.clone()) != name
+            && self.plan.scenario.recording.times
+            && time >= self.start_time
+        {
+            let received_bytes = self.read_counter(RECEIVED_BYTES_METRIC).await.unwrap_or(0);
+            let observation = Observation::Stage { name, received_bytes };
+            self.sink.record_at(time.as_micros() as u64, observation).await;
+        }
     }
 
     /// A joiner has thousands of ranges, so the record has only those that it loses. A loss has the
@@ -345,8 +369,7 @@ impl Recorder {
 
     async fn record_traffic(&self) {
         if self.plan.scenario.recording.traffic
-            && let Some(byte_count) =
-                self.read_counter("cassowary_network_received_bytes_total").await
+            && let Some(byte_count) = self.read_counter(RECEIVED_BYTES_METRIC).await
         {
             self.sink.record(Observation::Traffic { byte_count }).await;
         }

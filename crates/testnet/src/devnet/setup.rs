@@ -2,15 +2,15 @@
 
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
 use cassowary_storage::{HISTORY_DIRECTORY, KeyStore};
-use cassowary_types::Checkpoint;
 use cassowary_types::hash::hash_parts;
+use cassowary_types::{Checkpoint, GENESIS_FILE, KEY_HINTS_FILE, NetworkConfig, Rules, Schedule};
 use clap::ValueEnum;
 
 use super::layout::Layout;
@@ -91,6 +91,28 @@ impl Setup<'_> {
         Ok(())
     }
 
+    /// Gives each process of the host that upgrades late `config` without its last upgrade.
+    pub fn write_outdated_network_files(
+        &self,
+        config: &NetworkConfig,
+        host_index: usize,
+    ) -> anyhow::Result<()> {
+        let processes = self.plan.processes.iter().filter(|it| it.host_index == host_index);
+        for process in processes.filter(|process| self.plan.upgrades_late(process)) {
+            let path = self.layout.get_own_network_file(process);
+            let (_, upgrades) =
+                config.schedule.get_upgrades().split_last().context("no upgrade")?;
+            let first_slot = config.schedule.get_first_archived_payload_slot(&Rules::default());
+            let schedule = Schedule::new(upgrades.into())?
+                .with_first_archived_payload_slot(first_slot.unwrap_or(0));
+            NetworkConfig { schedule, ..config.clone() }.save(&path)?;
+            for name in [GENESIS_FILE, KEY_HINTS_FILE] {
+                symlink(self.layout.get_root().join(name), path.with_file_name(name))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the checkpoint that `process` joins from, or falls back on after losing its disk.
     fn get_checkpoint(&self, process: &ProcessPlan) -> anyhow::Result<Checkpoint> {
         let spread = self.plan.get_class(process).checkpoint_spread_epochs as usize;
@@ -135,7 +157,11 @@ impl Setup<'_> {
         if process.role == Role::Builder {
             return Ok(argv);
         }
-        add("network", format_path(&self.layout.get_network_file()));
+        let network_file = match self.plan.upgrades_late(process) {
+            true => self.layout.get_own_network_file(process),
+            false => self.layout.get_network_file(),
+        };
+        add("network", format_path(&network_file));
         let host = &self.plan.hosts[process.host_index];
         let listen_host = if parse_loopback_ip(host).is_some() { host } else { "0.0.0.0" };
         add("listen", format!("{listen_host}:{}", process.listen_port));

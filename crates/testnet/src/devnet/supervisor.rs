@@ -24,7 +24,7 @@ use super::layout::{Layout, write_json};
 use super::ledger::{HistoryTip, LedgerClient};
 use super::observations::read_new_observations;
 use super::plan::Plan;
-use super::process::{HostMeter, Process, read_usage};
+use super::process::{HostMeter, Process, read_activity, read_usage};
 use super::progress::Progress;
 use super::read_back::BackReader;
 use super::recorder::{HostKnowledge, RecordSink, Recorder};
@@ -150,6 +150,9 @@ impl Supervisor {
             self.record_exits(now < self.start_time)?;
             self.apply_due_actions(now, &mut clients)?;
             while let Ok(record) = records.try_recv() {
+                if matches!(record.observation, Observation::Stage { .. }) {
+                    self.record_activity(record.process)?;
+                }
                 self.append(record)?;
             }
             if advance_timer(&mut usage_time, usage_interval.max(MIN_USAGE_INTERVAL), now)
@@ -159,9 +162,7 @@ impl Supervisor {
             }
             if advance_timer(&mut host_usage_time, slot_duration, now) {
                 self.record_observations()?;
-                if let Some((busy_percent, available_mib)) = host_meter.read_usage() {
-                    self.record(0, Observation::HostUsage { busy_percent, available_mib })?;
-                }
+                host_meter.read_usage().map_or(Ok(()), |usage| self.record(0, usage))?;
             }
             self.writer.flush(advance_timer(&mut sync_time, SYNC_INTERVAL, now))?;
             if now >= end_time {
@@ -406,6 +407,12 @@ impl Supervisor {
         Ok(())
     }
 
+    fn record_activity(&mut self, index: usize) -> anyhow::Result<()> {
+        let pid = self.get_member(index).process.as_ref().map(Process::get_pid);
+        let activity = pid.filter(|_| self.plan.scenario.recording.times).and_then(read_activity);
+        activity.map_or(Ok(()), |it| self.record(index, Observation::Activity(it.into())))
+    }
+
     fn record_usage(&mut self) -> anyhow::Result<()> {
         let read_member = |(index, member): (&usize, &Member)| {
             Some((*index, read_usage(member.process.as_ref()?.get_pid())?))
@@ -413,7 +420,8 @@ impl Supervisor {
         let samples: Vec<_> = self.members.iter().filter_map(read_member).collect();
         let time_us = read_system_time().as_micros() as u64;
         samples.into_iter().try_for_each(|(process, usage)| {
-            self.append(Record { process, time_us, observation: Observation::Usage(usage) })
+            self.append(Record { process, time_us, observation: Observation::Usage(usage) })?;
+            self.record_activity(process)
         })
     }
 }

@@ -90,6 +90,9 @@ pub struct Fault {
     pub disk: DiskState,
     #[serde(default)]
     pub keys: KeysState,
+    /// The targets of a kill lack the last upgrade until they restart.
+    #[serde(default)]
+    pub installs_upgrade: bool,
     #[serde(default)]
     pub snapshot_slot: f64,
     /// Prefix of the paths, within the data directory, that are damaged or truncated.
@@ -191,6 +194,10 @@ impl Fault {
             kind == FaultKind::Kill
                 || (self.disk, self.keys) == (DiskState::Same, KeysState::Current),
             "disk and keys need the kind kill"
+        );
+        ensure!(
+            !self.installs_upgrade || (kind == FaultKind::Kill && !self.external),
+            "installs_upgrade needs a kill that is not external"
         );
         ensure!((0.0..=slot).contains(&self.snapshot_slot), "snapshot_slot must be 0 to {slot}");
         ensure!(

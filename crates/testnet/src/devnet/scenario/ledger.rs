@@ -75,7 +75,17 @@ impl Scenario {
         self.operations = loads.into_iter().filter(|_| has_operations).collect();
     }
 
+    /// Returns the run slot of the last upgrade, which is negative if that is in the history.
+    pub fn get_last_upgrade_slot(&self) -> f64 {
+        let epoch = self.ledger.upgrade_epochs.last().copied().unwrap_or(0);
+        get_start_slot(epoch) as f64 - self.history_slots as f64
+    }
+
     pub(super) fn validate_operations(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.get_last_upgrade_slot() > 0.0 || self.faults.iter().all(|it| !it.installs_upgrade),
+            "installs_upgrade needs an epoch of the run in ledger.upgrade_epochs"
+        );
         for (index, &OperationLoad { slot, count, .. }) in self.operations.iter().enumerate() {
             ensure!(
                 slot < self.slots,

@@ -89,6 +89,8 @@ pub struct Recording {
     pub votes: bool,
     /// Records the bytes that each node has received, from its metrics.
     pub traffic: bool,
+    /// Records where the time goes: each hop of blocks and keys, the stages of starts, and thread times.
+    pub times: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,6 +150,7 @@ impl Default for Recording {
             usage_interval_slots: 4,
             votes: false,
             traffic: false,
+            times: false,
         }
     }
 }
