@@ -7,8 +7,9 @@ use std::time::Duration;
 use cassowary_types::{PayloadStatus, Root, Slot};
 use rayon::prelude::*;
 
+use super::paths::Paths;
 use super::peer_graph::PeerGraph;
-use super::record::{Observation, PayloadSample, Record, RevealTiming};
+use super::record::{Observation, PayloadSample, Record, RevealTiming, TracedMessage};
 use super::timeline::{RECOVERY_SLOTS, overlaps};
 use super::{Analysis, Distribution, PayloadGroup, Promise, Report, Run};
 use crate::devnet::plan::Plan;
@@ -45,10 +46,12 @@ struct Reveal {
     source: Option<usize>,
 }
 
-struct Sample {
-    run_slot: u64,
-    process: usize,
-    elapsed_ms: f64,
+pub(super) struct Sample {
+    pub run_slot: u64,
+    pub process: usize,
+    /// The time of the reveal in the figures of payloads, and otherwise of the publication.
+    pub start_us: u64,
+    pub elapsed_ms: f64,
     /// `None` in the figures of blocks.
     payload: Option<PayloadSample>,
 }
@@ -166,9 +169,11 @@ fn collect_samples(analysis: &Analysis, report: &mut Report) -> Samples {
                 .iter()
                 .all(|fault| fault.sides.get(index) == fault.sides.get(&publication.process))
         }));
-        let mut add = |name, payload, get_elapsed_ms: &dyn Fn(usize) -> Option<f64>| {
+        let mut add = |name, payload: Option<_>, get_elapsed_ms: &dyn Fn(usize) -> Option<f64>| {
+            let start_us = payload.and(reveal).map_or(publication.time_us, |it| it.time_us);
             samples.entry(name).or_default().extend(nodes.iter().filter_map(|&process| {
-                Some(Sample { run_slot, process, elapsed_ms: get_elapsed_ms(process)?, payload })
+                let elapsed_ms = get_elapsed_ms(process)?;
+                Some(Sample { run_slot, process, start_us, elapsed_ms, payload })
             }));
         };
         let measure = |since_us: u64, milestone| {
@@ -212,10 +217,8 @@ fn collect_samples(analysis: &Analysis, report: &mut Report) -> Samples {
 
 /// Adds the figure `name` for the whole run and for each phase, and for sealed and unsealed payloads.
 fn add_figures(plan: &Plan, name: &str, samples: &[Sample], report: &mut Report) {
-    let phases = plan.scenario.phases.iter().map(|phase| (format!("{}.", phase.name), phase.slots));
-    for (prefix, [first_slot, last_slot]) in phases.chain([(String::new(), [0, u64::MAX])]) {
-        let samples =
-            samples.iter().filter(|sample| (first_slot..=last_slot).contains(&sample.run_slot));
+    for (prefix, slots) in plan.scenario.iter_phases() {
+        let samples = samples.iter().filter(|sample| slots.contains(&sample.run_slot));
         report.add_figure(
             &format!("{prefix}{name}"),
             samples.clone().map(|sample| sample.elapsed_ms),
@@ -259,6 +262,24 @@ fn group_payloads(samples: &Samples) -> Vec<PayloadGroup> {
     groups.collect()
 }
 
+fn add_path_breakdowns(run: &Run, samples: &Samples, report: &mut Report) {
+    let Some(paths) = Paths::new(run) else { return };
+    let get_samples = |name| samples.get(name).map_or(&[][..], Vec::as_slice);
+    for (message, name, imported_name) in [
+        (TracedMessage::Block, "block_to_head_ms", "block_to_head_ms"),
+        (TracedMessage::SealKey, "reveal_to_full_head_ms", "reveal_to_stored_ms"),
+    ] {
+        // Both figures have a sample for the same nodes and slots, in the same order.
+        let imported_times_ms = get_samples(imported_name).iter().map(|it| it.elapsed_ms);
+        let samples = get_samples(name).iter().zip(imported_times_ms);
+        for (prefix, slots) in run.plan.scenario.iter_phases() {
+            let samples = samples.clone().filter(|(sample, _)| slots.contains(&sample.run_slot));
+            let breakdown = paths.break_down(message, samples);
+            report.paths.extend(breakdown.map(|it| (format!("{prefix}{name}"), it)));
+        }
+    }
+}
+
 /// Blocks that are faster than their bound did not take the emulated links.
 fn check_links(report: &mut Report) {
     let medians = ["slot_start_to_head_ms", "block_to_head_bound_ms"]
@@ -273,6 +294,7 @@ fn check_links(report: &mut Report) {
 pub(super) fn measure_latency(analysis: &Analysis, report: &mut Report) {
     let (plan, samples) = (analysis.run.plan, collect_samples(analysis, report));
     report.payload_groups = group_payloads(&samples);
+    add_path_breakdowns(analysis.run, &samples, report);
     for (name, samples) in samples {
         add_figures(plan, name, &samples, report);
         let [p50_name, p99_name] = match name {

@@ -1,6 +1,7 @@
 //! Checks what clients observed against the promises. It uses no code of the node's verifiers:
 //! history is compared with the generated chain.
 
+mod activity;
 mod block_tree;
 mod builders;
 mod chain;
@@ -16,6 +17,7 @@ mod joins;
 mod latency;
 pub mod ledger;
 mod old_reads;
+mod paths;
 mod pauses;
 mod peer_graph;
 pub mod proof;
@@ -183,6 +185,7 @@ pub fn check_run(run: &Run) -> Report {
         ledger::check_ledger,
         chain::measure_chain,
         latency::measure_latency,
+        activity::measure_activity,
         series::measure_series,
         // It is last, because it compares the counts with the scenario's bounds.
         faults::check_faults,

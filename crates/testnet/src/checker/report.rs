@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::paths::{PathBreakdown, PathTimes};
 use crate::devnet::scenario::FaultKind;
 
 pub(super) const MAX_LISTED_COUNT: usize = 12;
@@ -99,6 +100,8 @@ pub struct Report {
     pub counts: BTreeMap<String, u64>,
     pub figures: BTreeMap<String, Distribution>,
     pub payload_groups: Vec<PayloadGroup>,
+    /// By the name of the latency figure.
+    pub paths: BTreeMap<String, PathBreakdown>,
     pub faults: Vec<FaultOutcome>,
     pub heals: Vec<Heal>,
     /// One value per run slot.
@@ -238,6 +241,16 @@ impl fmt::Display for Report {
                 write!(formatter, "{:>10}", value.unwrap_or("-".into()))?;
             }
             writeln!(formatter)?;
+        }
+        if !self.paths.is_empty() {
+            let names = PathTimes::NAMES.map(|name| format!("{name:>10}")).concat();
+            writeln!(formatter, "{:<width$}{:<10}{names}", "means by step", "samples")?;
+        }
+        for (name, path) in &self.paths {
+            for (samples, times) in [("up to p90", path.up_to_p90), ("from p99", path.from_p99)] {
+                let values = times.to_array().map(|value| format!("{value:>10.1}")).concat();
+                writeln!(formatter, "{name:<width$}{samples:<10}{values}")?;
+            }
         }
         for description in &self.unscheduled_faults {
             writeln!(formatter, "note: {description}")?;

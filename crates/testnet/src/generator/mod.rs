@@ -210,6 +210,14 @@ fn write_history(
     })
 }
 
+/// Only a BLS history has them.
+fn copy_key_hints(directory: &Path, output_directory: &Path) -> std::io::Result<()> {
+    if directory.join(KEY_HINTS_FILE).exists() {
+        fs::copy(directory.join(KEY_HINTS_FILE), output_directory.join(KEY_HINTS_FILE))?;
+    }
+    Ok(())
+}
+
 impl GeneratedHistory {
     fn open(directory: &Path, slot_count: u64) -> anyhow::Result<Self> {
         let config = NetworkConfig::load(&directory.join(NETWORK_FILE))?;
@@ -298,13 +306,14 @@ impl GeneratedHistory {
 
     /// Copies `chain/` and `history/` into `output_directory`, which must not have them yet.
     pub fn copy_data_directory(&self, output_directory: &Path) -> std::io::Result<()> {
-        self.copy_store(CHAIN_DIRECTORY, output_directory)?;
+        self.copy_chain_directory(output_directory)?;
         self.copy_store(HISTORY_DIRECTORY, output_directory)
     }
 
-    /// Copies only `chain/`, for a node that starts at the tip without any history.
+    /// Copies only `chain/` and its key hints, for a node that starts at the tip without any history.
     pub fn copy_chain_directory(&self, output_directory: &Path) -> std::io::Result<()> {
-        self.copy_store(CHAIN_DIRECTORY, output_directory)
+        self.copy_store(CHAIN_DIRECTORY, output_directory)?;
+        copy_key_hints(&self.get_data_directory(), output_directory)
     }
 
     /// Writes into `cache_directory` the part of this history that suffices for nodes without
@@ -320,11 +329,8 @@ impl GeneratedHistory {
     }
 
     fn copy_genesis_files(&self, output_directory: &Path) -> std::io::Result<()> {
-        let hints_name = self.directory.join(KEY_HINTS_FILE).exists().then_some(KEY_HINTS_FILE);
-        for name in hints_name.into_iter().chain([GENESIS_FILE]) {
-            fs::copy(self.directory.join(name), output_directory.join(name))?;
-        }
-        Ok(())
+        fs::copy(self.get_genesis_path(), output_directory.join(GENESIS_FILE))?;
+        copy_key_hints(&self.directory, output_directory)
     }
 
     fn copy_store(&self, name: &str, output_directory: &Path) -> std::io::Result<()> {

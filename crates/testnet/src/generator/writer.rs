@@ -207,6 +207,8 @@ impl Writer {
             "the history lacks payloads"
         );
         self.write_chain_store(anchor)?;
+        let hints_path = self.directory.join(DATA_DIRECTORY).join(KEY_HINTS_FILE);
+        anchor.state.save_key_hints(&hints_path, self.config.signature_scheme)?;
         anchor.save(&self.directory.join(ANCHOR_FILE))?;
         let lines: String = (0..=anchor.checkpoint.epoch)
             .zip(self.checkpoint_roots)

@@ -166,3 +166,42 @@ fn read_back_needs_every_segment_and_every_archived_payload() {
     let wrong = ReadBackSample { wrong_slots: vec![3], ..sample };
     create_fixture(wrong, usize::MAX).assert_violates(Promise::P4, "their records refute");
 }
+
+#[test]
+fn latency_is_divided_among_the_steps_of_its_path() {
+    // Processes 0 and 2 share a site. The block is published at 10 ms, and is the joiner's head at 30 ms.
+    let mut fixture =
+        Fixture::new("sites = {count = 2, round_trip_ms = 8, local_round_trip_ms = 2}");
+    let get_tag =
+        |index| Some(get_peer_tag(fixture.plan.derive_peer_id(&fixture.plan.processes[index])));
+    for (process, time_ms, sender_tag, check_us) in
+        [(0, 11.0, None, 0), (1, 16.0, get_tag(0), 3000), (JOINER, 25.0, get_tag(1), 1000)]
+    {
+        let (message, slot) = (TracedMessage::Block, HISTORY_SLOTS + 5);
+        let hop = Observation::Hop(HopSample { message, slot, sender_tag, check_us });
+        fixture.add(process, 5.0 + time_ms / 1000.0, hop);
+    }
+    let path = &fixture.assert_passes().paths["block_to_head_ms"];
+    assert_eq!(path.total_ms.sample_count, 3);
+    assert_eq!(path.from_p99.to_array().map(f64::round), [1.0, 8.0, 3.0, 3.0, 5.0, 0.0, 2.0]);
+}
+
+#[test]
+fn stages_of_a_join_get_their_own_times_and_bytes() {
+    let mut fixture = Fixture::new("recording.times = true");
+    for (run_slot, name, received_bytes, user_ms) in [
+        (0.0, "checkpoint", 0, 100),
+        (4.0, "backfill", 3_000_000, 600),
+        (9.0, "share", 4_000_000, 700),
+    ] {
+        fixture.add(JOINER, run_slot, Observation::Stage { name: name.into(), received_bytes });
+        let activity = ActivitySample { user_ms, ..Default::default() };
+        fixture.add(JOINER, run_slot + 0.1, Observation::Activity(activity.into()));
+    }
+    let figures = fixture.assert_passes().figures;
+    let get_value = |name: &str| figures[&format!("join_stage.{name}")].p50;
+    let names = ["ms", "cpu_ms", "received_mb"].map(|name| format!("checkpoint.{name}"));
+    assert_eq!(names.map(|name| get_value(&name)), [4000.0, 500.0, 3.0]);
+    assert_eq!(get_value("backfill.end_ms") - get_value("checkpoint.end_ms"), 5000.0);
+    assert_eq!(get_value("share.ms"), f64::INFINITY);
+}

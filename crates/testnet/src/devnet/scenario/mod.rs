@@ -167,6 +167,13 @@ impl Default for Checks {
 }
 
 impl Scenario {
+    /// Yields the prefix of each phase's figures with its run slots, and then the same for the whole run.
+    pub fn iter_phases(&self) -> impl Iterator<Item = (String, std::ops::RangeInclusive<u64>)> {
+        let phases =
+            self.phases.iter().map(|it| (format!("{}.", it.name), it.slots[0]..=it.slots[1]));
+        phases.chain([(String::new(), 0..=u64::MAX)])
+    }
+
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let read = || {
             let text = std::fs::read_to_string(path)?;
