@@ -275,7 +275,7 @@ pub struct HopSample {
 }
 
 pub fn get_peer_tag(peer: PeerId) -> Tag {
-    shorten_root(peer.0.into())
+    shorten_root(peer.0)
 }
 
 /// What some of a node's validators signed as members of the committee of `slot`.
