@@ -341,6 +341,16 @@ impl ApiClient {
         self.fetch_body(self.start_get(path)).await
     }
 
+    /// Posts `body` to the URL itself, as JSON-RPC does, with a bearer `token`.
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        token: &str,
+        body: &impl serde::Serialize,
+    ) -> Result<T, ClientError> {
+        let request = self.http_client.post(&self.secret_url).bearer_auth(token).json(body);
+        parse_json(&self.fetch_body(request).await?)
+    }
+
     /// Also returns whether the response has a length or is chunked.
     async fn get_ssz<T: Decode>(&self, path: &str) -> Result<(T, bool), ClientError> {
         let request = self.apply_timeout(self.start_get(path).header(ACCEPT, SSZ_MEDIA_TYPE));

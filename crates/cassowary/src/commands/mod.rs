@@ -2,6 +2,7 @@
 
 mod builder;
 mod checkpoint;
+mod engine;
 mod fork_choice;
 mod genesis;
 mod history;
@@ -31,6 +32,8 @@ pub enum Command {
     Keys(keys::Command),
     /// Bids on slots and reveals payloads, through the API of one or more nodes.
     Builder(builder::Arguments),
+    /// Drives an Ethereum execution client with the chain's payloads, and can bid its blocks.
+    Engine(Box<engine::Arguments>),
     /// Follows the chain from a trusted root, or verifies the record of one old slot.
     LightClient(light_client::Arguments),
     /// Creates an account key, and moves its funds and stake.
@@ -54,7 +57,7 @@ impl Command {
     /// Returns whether the command has deadlines in each slot.
     pub fn is_real_time(&self) -> bool {
         match self {
-            Self::Node(_) | Self::Signer(_) | Self::Builder(_) => true,
+            Self::Node(_) | Self::Signer(_) | Self::Builder(_) | Self::Engine(_) => true,
             #[cfg(feature = "testing")]
             Self::Testing(testing::Command::DevnetNode(_) | testing::Command::DevnetBuilder(_)) => {
                 true
@@ -72,6 +75,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Upgrade(command) => upgrade::run(command),
         Command::Keys(command) => keys::run(command),
         Command::Builder(arguments) => builder::run(arguments),
+        Command::Engine(arguments) => engine::run(*arguments),
         Command::LightClient(arguments) => light_client::run(arguments),
         Command::Wallet(command) => wallet::run(command),
         Command::Checkpoint(command) => checkpoint::run(command),

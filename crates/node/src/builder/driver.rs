@@ -63,6 +63,24 @@ pub async fn run_builder(
     unreachable!("a builder without an input, a disk or a trusted root ended with {result:?}")
 }
 
+/// Like `run_builder`, with the contents of `source`. Returns the first error of that.
+pub async fn run_builder_with_source(
+    config: NetworkConfig,
+    key: BuilderKey,
+    nodes: Vec<ApiClient>,
+    policy: impl BuilderPolicy,
+    source: Arc<dyn PayloadSource>,
+) -> io::Error {
+    let (signer, policy) = (Arc::new(PayloadSigner { config, key }), Arc::new(policy));
+    let driver = Driver { signer, policy, source, nodes, trusted_roots: None };
+    match driver.run_machine(None).await {
+        Err(PublishError::Spool(error)) => error,
+        result => {
+            unreachable!("a builder without an input or a trusted root ended with {result:?}")
+        }
+    }
+}
+
 pub(super) async fn run_blocking<T: Send + 'static>(
     task: impl FnOnce() -> T + Send + 'static,
 ) -> T {

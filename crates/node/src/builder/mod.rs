@@ -16,7 +16,7 @@ mod source;
 mod spool;
 mod trusted_root;
 
-pub use driver::run_builder;
+pub use driver::{run_builder, run_builder_with_source};
 pub use jobs::{Job, JobOutput};
 pub use key::BuilderKey;
 pub use policy::{

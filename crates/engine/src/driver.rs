@@ -1,0 +1,206 @@
+//! Runs an `EngineMachine` with HTTP, real files and the system's clocks.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use cassowary_api::client::ApiClient;
+use cassowary_node::builder::{BuilderKey, FixedPolicy, run_builder_with_source};
+use cassowary_storage::{OsDisk, create_directory_durably};
+use cassowary_types::{NetworkConfig, read_system_time};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::client::{CallError, EngineClient};
+use crate::config_file::check_config_file;
+use crate::machine::{Action, EngineMachine, Event, NodeView};
+use crate::rules::{DerivationRules, ExecutionConfig, ExecutionHead, Fork};
+use crate::source::{BuildRequest, EngineSource};
+use crate::store::StoreError;
+use crate::{EngineError, node};
+
+const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const BUILT_DIRECTORY: &str = "built";
+
+pub struct BuildOptions {
+    pub key: BuilderKey,
+    pub policy: FixedPolicy,
+    pub fee_recipient: Address,
+}
+
+pub struct EngineOptions {
+    pub network: NetworkConfig,
+    /// The path of `EXECUTION_FILE`.
+    pub execution_path: PathBuf,
+    pub state_directory: PathBuf,
+    pub node: ApiClient,
+    pub client: EngineClient,
+    /// `None` only follows.
+    pub build: Option<BuildOptions>,
+}
+
+async fn wait_for_client(client: &EngineClient) -> Result<ExecutionConfig, CallError> {
+    let mut log_time = Instant::now();
+    loop {
+        match client.get_config().await {
+            Err(error @ (CallError::Transport { .. } | CallError::Status { code: 500.., .. })) => {
+                if log_time <= Instant::now() {
+                    log_time = Instant::now() + PROGRESS_INTERVAL;
+                    tracing::warn!(%error, "waiting for the execution client");
+                }
+                tokio::time::sleep(CONNECT_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Drives the client until an error that needs the operator.
+pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineError> {
+    let EngineOptions { network, execution_path, state_directory, node, client, build } = options;
+    let describe_error =
+        |cause| EngineError::StateDirectory { path: state_directory.clone(), cause };
+    let disk = OsDisk::open(&state_directory).map_err(|it| describe_error(it.into()))?;
+    let execution = wait_for_client(&client).await?;
+    check_config_file(&execution_path, execution)?;
+    let rules = DerivationRules { network: network.clone(), execution };
+    let fee_recipient = build.as_ref().map_or(Address::ZERO, |build| build.fee_recipient);
+    let machine = EngineMachine::open(rules, &disk, fee_recipient).map_err(describe_error)?;
+    let ExecutionConfig { chain_id, fork, genesis_hash, .. } = execution;
+    tracing::info!(chain_id, ?fork, %genesis_hash, "started the connector");
+
+    let (requests, build_requests) = mpsc::channel(1);
+    // The builder has a task of its own, so that no check of a large payload delays a reveal.
+    let mut builder = JoinSet::new();
+    if let Some(BuildOptions { key, policy, .. }) = build {
+        let directory = state_directory.join(BUILT_DIRECTORY);
+        create_directory_durably(&directory).map_err(|it| describe_error(it.into()))?;
+        let (source, nodes) = (Arc::new(EngineSource { directory, requests }), vec![node.clone()]);
+        builder.spawn(run_builder_with_source(network.clone(), key, nodes, policy, source));
+    }
+    let (view_sender, views) = watch::channel(None);
+    let node = node.with_progress_timeout(node::PROGRESS_TIMEOUT);
+    let driver = Driver { network: &network, node: &node, client: &client, fork };
+    tokio::select! {
+        error = node::watch_node(&node, &network, view_sender) => Err(error),
+        result = driver.run_machine(machine, views, build_requests) => result.map_err(describe_error),
+        Some(result) = builder.join_next() => {
+            let error = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+            Err(describe_error(error.into()))
+        }
+    }
+}
+
+/// Logs each head, and while the client catches up only some.
+struct HeadLog {
+    view: Option<NodeView>,
+    /// When `view` arrived.
+    view_time: Instant,
+    /// The time since then that the client has spent on calls.
+    client_duration: Duration,
+    call_start_time: Instant,
+    progress_time: Instant,
+}
+
+impl HeadLog {
+    fn record_response(&mut self) {
+        self.client_duration += self.call_start_time.max(self.view_time).elapsed();
+    }
+
+    fn log_head(&mut self, head: ExecutionHead, finalized_number: u64, is_current: bool) {
+        let ExecutionHead { hash, number, slot } = head;
+        if is_current {
+            let client_us = self.client_duration.as_micros() as u64;
+            tracing::info!(slot, number, %hash, finalized_number, client_us, "execution head");
+        } else if self.progress_time <= Instant::now() {
+            self.progress_time = Instant::now() + PROGRESS_INTERVAL;
+            let head_slot = self.view.map(|view| view.head.slot);
+            tracing::info!(slot, head_slot, number, "catching up");
+        }
+    }
+}
+
+struct Driver<'a> {
+    network: &'a NetworkConfig,
+    node: &'a ApiClient,
+    client: &'a EngineClient,
+    fork: Fork,
+}
+
+impl Driver<'_> {
+    async fn run_machine(
+        &self,
+        mut machine: EngineMachine,
+        mut views: watch::Receiver<Option<NodeView>>,
+        mut build_requests: mpsc::Receiver<BuildRequest>,
+    ) -> Result<Infallible, StoreError> {
+        let start_time = Instant::now();
+        let mut log = HeadLog {
+            view: None,
+            view_time: start_time,
+            client_duration: Duration::ZERO,
+            call_start_time: start_time,
+            progress_time: start_time,
+        };
+        let mut tasks = FuturesUnordered::<BoxFuture<Result<Event, StoreError>>>::new();
+        let (mut replies, mut last_build_id, mut call_id) = (HashMap::new(), 0, None);
+        loop {
+            let (actions, delay) = machine.poll_actions(start_time.elapsed())?;
+            for action in actions {
+                match action {
+                    Action::SendToNode { id, request } => {
+                        let result = node::send_request(self.node, request);
+                        tasks.push(result.map(move |it| Ok(Event::from_result(id, it))).boxed());
+                    }
+                    Action::SendToClient { id, request } => {
+                        (call_id, log.call_start_time) = (Some(id), Instant::now());
+                        let result = self.client.send_request(request, self.fork);
+                        tasks.push(result.map(move |it| Ok(Event::from_result(id, it))).boxed());
+                    }
+                    Action::Sync(job) => {
+                        let result = tokio::task::spawn_blocking(|| job.run());
+                        let finish = async { result.await?.map(|()| Event::Synced) };
+                        tasks.push(finish.map(|result| Ok(result?)).boxed());
+                    }
+                    Action::FinishBuild { build_id, content } => {
+                        let request: Option<BuildRequest> = replies.remove(&build_id);
+                        _ = request.map(|request| request.reply.send(content));
+                    }
+                    Action::ReportHead { head, finalized_number, is_current } => {
+                        log.log_head(head, finalized_number, is_current)
+                    }
+                }
+            }
+            let event = tokio::select! {
+                Some(result) = tasks.next() => result?,
+                Ok(()) = views.changed() => {
+                    log.view = *views.borrow_and_update();
+                    (log.view_time, log.client_duration) = (Instant::now(), Duration::ZERO);
+                    let Some(view) = log.view else { continue };
+                    Event::View(view)
+                }
+                Some(request) = build_requests.recv() => {
+                    let BuildRequest { slot, parent, .. } = request;
+                    let timeout = self.network.get_slot_start(slot).saturating_sub(read_system_time());
+                    let timeout = timeout.min(self.network.get_slot_duration());
+                    last_build_id += 1;
+                    replies.insert(last_build_id, request);
+                    Event::BuildRequested { build_id: last_build_id, slot, parent, timeout }
+                }
+                () = tokio::time::sleep(delay) => continue,
+            };
+            if matches!(event, Event::Response { id, .. } if call_id == Some(id)) {
+                log.record_response();
+            }
+            machine.handle_event(event, start_time.elapsed())?;
+        }
+    }
+}

@@ -1,0 +1,418 @@
+//! Gives the client the derived chain, and takes its verdicts.
+
+use std::time::Duration;
+
+use alloy_rpc_types_engine::{ForkchoiceState, PayloadStatus, PayloadStatusEnum};
+use cassowary_types::{Root, Slot};
+
+use super::{
+    Action, ClientBlock, ClientRequest, ClientStatus, EngineMachine, Fetch, MAX_READ_AHEAD_COUNT,
+    Response, UNEXPECTED_RESPONSE,
+};
+use crate::rules::{ExecutionHead, PayloadContext};
+use crate::store::StoreError;
+
+/// From this many answers `SYNCING` or `ACCEPTED` on, the client is known to have the block's parent.
+const DEFERRED_ANSWER_COUNT: usize = 2;
+
+/// What the client is known to have.
+pub(super) struct ClientLink {
+    /// The client has this block and its ancestors.
+    pub executed: ExecutionHead,
+    /// The client can also have the derived blocks up to this number.
+    search_end: u64,
+    /// How far below `search_end` to ask next.
+    search_step: u64,
+    head_number: u64,
+    /// No update names an earlier finalized block.
+    finalized: ClientBlock,
+    /// The last accepted update. It expires, since a client can restart between two calls.
+    forkchoice: Option<(ForkchoiceState, Duration)>,
+    /// The hash of the last valid block that is not on the path.
+    pub side_hash: Option<Root>,
+}
+
+/// A payload that the client has to execute.
+#[derive(Clone, Copy)]
+pub(super) enum Task {
+    /// The client lacks this derived block.
+    Replay(ExecutionHead),
+    /// The payload of the block at `index` of the path.
+    Decide { index: usize, slot: Slot },
+}
+
+impl Task {
+    pub fn get_slot(self) -> Slot {
+        match self {
+            Self::Replay(ExecutionHead { slot, .. }) | Self::Decide { slot, .. } => slot,
+        }
+    }
+}
+
+/// The block on which the last `NewPayload` has got no verdict.
+#[derive(Clone, Copy)]
+pub(super) struct Stall {
+    head: ExecutionHead,
+    /// The number of answers `SYNCING` and `ACCEPTED`.
+    deferral_count: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Forkchoice {
+    pub head: ExecutionHead,
+    safe: ExecutionHead,
+    finalized: ExecutionHead,
+}
+
+impl Forkchoice {
+    pub fn get_state(&self) -> ForkchoiceState {
+        ForkchoiceState {
+            head_block_hash: self.head.hash,
+            safe_block_hash: self.safe.hash,
+            finalized_block_hash: self.finalized.hash,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Execution {
+    head: ExecutionHead,
+    parent_hash: Root,
+    /// The root of the payload's block and the head before it, unless the payload has an outcome.
+    undecided: Option<(Root, ExecutionHead)>,
+    is_on_path: bool,
+}
+
+/// What the running request to the client is for.
+pub(super) enum Call {
+    Status,
+    Search(ExecutionHead),
+    Execute(Execution),
+    Update(Forkchoice),
+    /// Names a block as the head only to have it executed. The answer is no verdict.
+    Propose,
+    StartBuild {
+        build_id: u64,
+        forkchoice: Forkchoice,
+        context: PayloadContext,
+    },
+    FinishBuild {
+        build_id: u64,
+        context: PayloadContext,
+    },
+}
+
+impl EngineMachine {
+    pub(super) fn call_client(&mut self, request: ClientRequest, call: Call) {
+        self.last_id += 1;
+        self.call = Some((self.last_id, call));
+        self.actions.push(Action::SendToClient { id: self.last_id, request });
+    }
+
+    /// Returns the next payloads that the client needs, in order.
+    pub(super) fn list_tasks(&self) -> Result<Vec<Task>, StoreError> {
+        let mut tasks = Vec::new();
+        if let Some(client) = self.client.as_ref().filter(|it| it.search_end <= it.executed.number)
+        {
+            for number in (client.executed.number + 1..).take(MAX_READ_AHEAD_COUNT) {
+                tasks.extend(self.path.find_head(number)?.map(Task::Replay));
+            }
+        }
+        let indices = self.path.iter_undecided().take(MAX_READ_AHEAD_COUNT - tasks.len());
+        tasks.extend(
+            indices.map(|index| Task::Decide { index, slot: self.path.get_block(index).slot }),
+        );
+        Ok(tasks)
+    }
+
+    /// Starts at most one call. Returns true if it has skipped a payload instead.
+    pub(super) fn advance_client(&mut self) -> Result<bool, StoreError> {
+        if self.call.is_some() || !self.is_due(self.client_retry_time) {
+            return Ok(false);
+        }
+        if self.client.is_none() {
+            self.call_client(ClientRequest::GetStatus, Call::Status);
+            return Ok(false);
+        }
+        if let Some(head) = self.find_search_candidate()? {
+            self.call_client(ClientRequest::GetBlockHash(head.number), Call::Search(head));
+            return Ok(false);
+        }
+        let task = self.list_tasks()?.first().copied();
+        let is_current = task.is_none() && self.path.head_status.is_some();
+        let is_stalled = task.map(Task::get_slot).is_some_and(|slot| {
+            let is_undeferred = |it: Stall| it.deferral_count < DEFERRED_ANSWER_COUNT;
+            self.get_failure_count(Fetch::Payload(slot)) > 0
+                || self.stall.is_some_and(|it| it.head.slot == slot && is_undeferred(it))
+        });
+        if self.update_forkchoice(is_current || is_stalled)? {
+            return Ok(false);
+        }
+        match task {
+            Some(task) => self.start_task(task, true),
+            None if is_current => self.advance_builds(),
+            None => Ok(false),
+        }
+    }
+
+    /// Returns the next block to ask for, in the search for the newest derived one that the client has.
+    fn find_search_candidate(&mut self) -> Result<Option<ExecutionHead>, StoreError> {
+        let Some(client) = &mut self.client else { return Ok(None) };
+        if self.path.find_head(client.executed.number)? != Some(client.executed) {
+            (client.search_end, client.search_step) = (client.executed.number, 0);
+            client.executed = self.path.rules.get_genesis_head();
+        }
+        let start = client.executed.number + 1;
+        let end = client.search_end.min(self.path.get_derived_head().number);
+        if start > end {
+            return Ok(None);
+        }
+        self.path.find_head(end.saturating_sub(client.search_step).max(start.midpoint(end)))
+    }
+
+    /// Returns the update to `head`, or `None` if it would not keep the client's finalized block.
+    pub(super) fn plan_forkchoice(
+        &mut self,
+        head: ExecutionHead,
+    ) -> Result<Option<Forkchoice>, StoreError> {
+        let Some(client) = &self.client else { return Ok(None) };
+        let limit_head = |it: ExecutionHead| if it.number < head.number { it } else { head };
+        let (floor, finalized) = (client.finalized, limit_head(self.durable_head));
+        match self.path.find_head(floor.number)? {
+            Some(derived) if derived.hash != floor.hash => self.warn_of_stall(&format!(
+                "the client has finalized {} as block {}, but the chain derives {}; start the \
+                 client with an empty database",
+                floor.hash, floor.number, derived.hash
+            )),
+            _ if finalized.number >= floor.number => {
+                let safe = limit_head(self.path.get_justified_head());
+                return Ok(Some(Forkchoice { head, safe, finalized }));
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    /// Returns whether it has started a call. Unless `may_rewind`, the client's head only advances, so
+    /// that neither a restart nor a reorganization shows its users an older block in between.
+    fn update_forkchoice(&mut self, may_rewind: bool) -> Result<bool, StoreError> {
+        let Some(ClientLink { executed, head_number, forkchoice, .. }) = self.client else {
+            return Ok(false);
+        };
+        if (may_rewind || executed.number > head_number)
+            && let Some(planned) = self.plan_forkchoice(executed)?
+            && forkchoice
+                .is_none_or(|(state, time)| state != planned.get_state() || self.is_due(time))
+        {
+            let request = ClientRequest::UpdateForkchoice(planned.get_state(), None);
+            self.call_client(request, Call::Update(planned));
+        }
+        Ok(self.call.is_some())
+    }
+
+    /// Returns true if the checks have skipped the payload. A payload that the node has not proven, by
+    /// the bid or by the derived hash, is fetched again.
+    pub(super) fn start_task(&mut self, task: Task, is_on_path: bool) -> Result<bool, StoreError> {
+        let (slot, rules) = (task.get_slot(), &self.path.rules);
+        let Some(payload) = self.payloads.get(&slot) else { return Ok(false) };
+        let checked = match task {
+            Task::Replay(head) => (rules.decode_block(&payload.transactions).ok())
+                .filter(|block| block.get_fields().block_hash == head.hash)
+                .map(|block| (block, None)),
+            Task::Decide { index, .. }
+                if payload.compute_hash() == self.path.get_block(index).payload_hash =>
+            {
+                let (context, root) =
+                    (self.path.get_context(index), self.path.get_block(index).root);
+                match rules.check_payload(&context, &payload.transactions) {
+                    Ok(block) => Some((block, Some((root, context.parent)))),
+                    Err(reason) => {
+                        // A proposer without a bid includes an empty payload.
+                        if !payload.transactions.is_empty() {
+                            tracing::info!(slot, %reason, "skipped a payload");
+                        }
+                        self.path.store.insert_outcome(slot, root, context.parent)?;
+                        return Ok(true);
+                    }
+                }
+            }
+            Task::Decide { .. } => None,
+        };
+        let Some((block, undecided)) = checked else {
+            self.payloads.remove(&slot);
+            self.fail_fetch(Fetch::Payload(slot), "the node sent another payload");
+            return Ok(false);
+        };
+        let fields = block.get_fields();
+        let head = ExecutionHead { hash: fields.block_hash, number: fields.block_number, slot };
+        let execution = Execution { head, parent_hash: fields.parent_hash, undecided, is_on_path };
+        self.call_client(ClientRequest::NewPayload(block.into()), Call::Execute(execution));
+        Ok(false)
+    }
+
+    pub(super) fn handle_client_response(
+        &mut self,
+        call: Call,
+        result: Result<Response, String>,
+    ) -> Result<(), StoreError> {
+        let result = match (call, result) {
+            (Call::Status, Ok(Response::Status(status))) => self.handle_status(status),
+            (Call::Search(head), Ok(Response::BlockHash(hash))) => {
+                self.handle_search_result(head, hash == Some(head.hash));
+                Ok(())
+            }
+            (Call::Execute(execution), result) => self.handle_verdict(execution, result)?,
+            (Call::Update(forkchoice), Ok(Response::Forkchoice(updated))) => self
+                .record_forkchoice(forkchoice, &updated.payload_status)
+                .map(|()| self.report_head(forkchoice)),
+            (Call::Propose, result) => {
+                result.and(Err("the client has not executed a block yet".into()))
+            }
+            (Call::StartBuild { build_id, forkchoice, context }, result) => {
+                self.handle_started_build(build_id, forkchoice, context, result)
+            }
+            (Call::FinishBuild { build_id, context }, result) => {
+                self.handle_built_block(build_id, context, result)
+            }
+            (_, result) => result.and(Err(UNEXPECTED_RESPONSE.into())),
+        };
+        if let Err(error) = result {
+            (self.client, self.client_retry_time) = (None, self.get_retry_time());
+            self.warn_of_stall(&error);
+        }
+        Ok(())
+    }
+
+    fn handle_status(&mut self, status: ClientStatus) -> Result<(), String> {
+        let (actual, expected) = (status.config, self.path.rules.execution);
+        if actual != expected {
+            return Err(format!("the client has {actual:?}, expected {expected:?}"));
+        }
+        let genesis = self.path.rules.get_genesis_head();
+        self.client = Some(ClientLink {
+            executed: genesis,
+            search_end: status.head_number,
+            search_step: 0,
+            head_number: status.head_number,
+            finalized: status.finalized.unwrap_or(ClientBlock { hash: genesis.hash, number: 0 }),
+            forkchoice: None,
+            side_hash: None,
+        });
+        Ok(())
+    }
+
+    fn handle_search_result(&mut self, head: ExecutionHead, is_present: bool) {
+        match &mut self.client {
+            Some(client) if is_present => client.executed = head,
+            Some(client) => {
+                client.search_end = head.number - 1;
+                client.search_step = client.search_step.saturating_mul(2).max(1);
+            }
+            None => {}
+        }
+    }
+
+    /// Only `VALID` and `INVALID` decide a payload. Any other answer can differ between followers.
+    fn handle_verdict(
+        &mut self,
+        execution: Execution,
+        result: Result<Response, String>,
+    ) -> Result<Result<(), String>, StoreError> {
+        let Execution { head, parent_hash, undecided, is_on_path } = execution;
+        let ExecutionHead { slot, number, .. } = head;
+        // It outlasts the replay of its ancestors, which a client need not keep beside its head chain.
+        let earlier_stall = self.stall.take_if(|stall| stall.head == head);
+        let mut deferral_count = earlier_stall.map_or(0, |stall| stall.deferral_count);
+        let error = match result {
+            Ok(Response::Verdict(PayloadStatus { status: PayloadStatusEnum::Valid, .. })) => {
+                if let Some((root, _)) = undecided {
+                    self.path.store.insert_outcome(slot, root, head)?;
+                }
+                match &mut self.client {
+                    Some(client) if is_on_path => (client.executed, client.search_end) = (head, 0),
+                    Some(client) => client.side_hash = Some(head.hash),
+                    None => {}
+                }
+                return Ok(Ok(()));
+            }
+            Ok(Response::Verdict(PayloadStatus {
+                status: PayloadStatusEnum::Invalid { validation_error },
+                latest_valid_hash,
+            })) => {
+                let accepts_parent =
+                    latest_valid_hash.is_none_or(|it| it == parent_hash || it.is_zero());
+                let undecided = undecided.filter(|it| self.path.store.find_outcome(it.0).is_none());
+                if let Some((root, parent)) = undecided.filter(|_| accepts_parent) {
+                    tracing::info!(slot, reason = validation_error, "skipped an invalid payload");
+                    self.path.store.insert_outcome(slot, root, parent)?;
+                    return Ok(Ok(()));
+                }
+                format!("it rejects a block that it has accepted earlier: {validation_error}")
+            }
+            Ok(Response::Verdict(PayloadStatus { status, .. })) => {
+                deferral_count += 1;
+                // Some clients execute a large block, or one of a side chain, only once it is their head.
+                if is_on_path
+                    && deferral_count >= DEFERRED_ANSWER_COUNT
+                    && let Some(planned) = self.plan_proposal(head)?
+                {
+                    self.stall = Some(Stall { head, deferral_count });
+                    self.call_client(ClientRequest::UpdateForkchoice(planned, None), Call::Propose);
+                    return Ok(Ok(()));
+                }
+                let advice = match &self.client {
+                    Some(client) if client.finalized.number >= number => {
+                        "; the state directory is older than the client, so restore it or start \
+                         the client with an empty database"
+                    }
+                    _ => "",
+                };
+                format!("it answers {}{advice}", status.as_str())
+            }
+            Ok(_) => UNEXPECTED_RESPONSE.into(),
+            Err(error) => error,
+        };
+        self.stall = Some(Stall { head, deferral_count });
+        Ok(Err(format!("the client has not judged block {number} of slot {slot}: {error}")))
+    }
+
+    /// Returns an update that names `head`, whose validity is unknown, if its parent is still the next on the path.
+    fn plan_proposal(
+        &mut self,
+        head: ExecutionHead,
+    ) -> Result<Option<ForkchoiceState>, StoreError> {
+        let parent = self.client.as_ref().map(|client| client.executed);
+        if parent.is_none() || self.path.find_head(head.number - 1)? != parent {
+            return Ok(None);
+        }
+        let planned = parent.map(|parent| self.plan_forkchoice(parent)).transpose()?.flatten();
+        Ok(planned.map(|planned| Forkchoice { head, ..planned }.get_state()))
+    }
+
+    pub(super) fn record_forkchoice(
+        &mut self,
+        forkchoice: Forkchoice,
+        status: &PayloadStatus,
+    ) -> Result<(), String> {
+        let Forkchoice { head, finalized, .. } = forkchoice;
+        let expiry_time = self.now + self.path.rules.network.get_slot_duration();
+        let client = self.client.as_mut().filter(|_| status.is_valid()).ok_or_else(|| {
+            format!("the client answers {} to block {} as its head", status.status, head.number)
+        })?;
+        client.forkchoice = Some((forkchoice.get_state(), expiry_time));
+        client.finalized = ClientBlock { hash: finalized.hash, number: finalized.number };
+        client.head_number = head.number;
+        Ok(())
+    }
+
+    fn report_head(&mut self, Forkchoice { head, finalized, .. }: Forkchoice) {
+        let is_current = self.path.head_status.is_some()
+            && self.path.iter_undecided().next().is_none()
+            && head == self.path.get_derived_head();
+        let report = (head, finalized.number);
+        if self.reported.replace(report) != Some(report) {
+            let finalized_number = finalized.number;
+            self.actions.push(Action::ReportHead { head, finalized_number, is_current });
+        }
+    }
+}

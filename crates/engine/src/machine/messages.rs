@@ -1,0 +1,137 @@
+//! What the machine and its driver exchange.
+
+use std::time::Duration;
+
+use alloy_rpc_types_engine::{
+    ForkchoiceState, ForkchoiceUpdated, PayloadAttributes, PayloadId, PayloadStatus,
+};
+use cassowary_api::BlockId;
+use cassowary_api::schema::BidParent;
+use cassowary_types::{
+    BeaconBlock, Checkpoint, ExecutionPayload, Head, Root, Signature, Slot, TreeHash,
+};
+
+use crate::rules::{ExecutionBlock, ExecutionConfig, ExecutionHead};
+use crate::store::SyncJob;
+
+/// The only claims of the node that the machine believes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeView {
+    pub head: Head,
+    pub justified_root: Root,
+    pub finalized: Checkpoint,
+}
+
+/// The parts of a block that the derivation needs. Its root is computed, and so proves the others.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockSummary {
+    pub root: Root,
+    pub slot: Slot,
+    pub parent: BidParent,
+    pub payload_hash: Root,
+    pub randao_reveal: Signature,
+}
+
+impl BlockSummary {
+    pub fn new(block: &BeaconBlock) -> Self {
+        let bid = &block.body.signed_execution_payload_bid.message;
+        let (parent_block_root, parent_payload_hash) = (block.parent_root, bid.parent_payload_hash);
+        Self {
+            root: block.tree_hash_root(),
+            slot: block.slot,
+            parent: BidParent { parent_block_root, parent_payload_hash },
+            payload_hash: bid.payload_hash,
+            randao_reveal: block.body.randao_reveal,
+        }
+    }
+}
+
+/// An execution block as the client reports it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientBlock {
+    pub hash: Root,
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClientStatus {
+    pub config: ExecutionConfig,
+    pub head_number: u64,
+    pub finalized: Option<ClientBlock>,
+}
+
+#[derive(Clone, Debug)]
+pub enum NodeRequest {
+    Block(BlockId),
+    Payload(Slot),
+    /// The last block at or before each slot, proven against `finalized_root`.
+    Ancestors {
+        first_slot: Slot,
+        count: u64,
+        finalized_root: Root,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum ClientRequest {
+    GetStatus,
+    /// The hash of the canonical block with this number.
+    GetBlockHash(u64),
+    NewPayload(Box<ExecutionBlock>),
+    UpdateForkchoice(ForkchoiceState, Option<Box<PayloadAttributes>>),
+    GetPayload {
+        id: PayloadId,
+        parent_block_root: Root,
+    },
+}
+
+pub enum Response {
+    Block(BlockSummary),
+    Payload(ExecutionPayload),
+    Ancestors(Vec<(Slot, Root)>),
+    Status(ClientStatus),
+    BlockHash(Option<Root>),
+    Verdict(PayloadStatus),
+    Forkchoice(ForkchoiceUpdated),
+    Built(Box<ExecutionBlock>),
+}
+
+/// The driver answers each request with one `Event::Response`, after a timeout if necessary.
+pub enum Action {
+    SendToNode {
+        id: u64,
+        request: NodeRequest,
+    },
+    /// One runs at a time.
+    SendToClient {
+        id: u64,
+        request: ClientRequest,
+    },
+    /// Is answered by `Event::Synced`. One runs at a time.
+    Sync(SyncJob),
+    /// Answers an `Event::BuildRequested`, at the latest after its `timeout`.
+    FinishBuild {
+        build_id: u64,
+        content: Option<Vec<u8>>,
+    },
+    /// The client has accepted another head or finalized block. `is_current` if `head` is that of
+    /// the node's head.
+    ReportHead {
+        head: ExecutionHead,
+        finalized_number: u64,
+        is_current: bool,
+    },
+}
+
+pub enum Event {
+    View(NodeView),
+    Response { id: u64, result: Result<Response, String> },
+    Synced,
+    BuildRequested { build_id: u64, slot: Slot, parent: BidParent, timeout: Duration },
+}
+
+impl Event {
+    pub fn from_result(id: u64, result: Result<Response, impl ToString>) -> Self {
+        Self::Response { id, result: result.map_err(|error| error.to_string()) }
+    }
+}

@@ -1,0 +1,168 @@
+//! The blocks from the newest finalized position to the node's head, and the execution chain on them.
+
+use std::collections::VecDeque;
+
+use cassowary_api::schema::BidParent;
+use cassowary_types::{PayloadStatus, Root, Slot};
+
+use super::BlockSummary;
+use crate::rules::{DerivationRules, ExecutionHead, PayloadContext};
+use crate::store::{Position, Store, StoreError};
+
+pub(super) struct Path {
+    pub rules: DerivationRules,
+    pub store: Store,
+    /// Starts with the block of the store's anchor, once that has been fetched.
+    blocks: VecDeque<BlockSummary>,
+    /// Those of the first `blocks`, up to one whose included payload has no outcome. Never empty.
+    positions: VecDeque<Position>,
+    /// The newest block that the node has finalized. No branch replaces it.
+    pub finalized: (Slot, Root),
+    pub justified_slot: Slot,
+    /// `None` unless the last block is the node's head.
+    pub head_status: Option<PayloadStatus>,
+}
+
+impl Path {
+    pub fn new(rules: DerivationRules, store: Store) -> Self {
+        let anchor = store.get_anchor();
+        Self {
+            rules,
+            store,
+            blocks: VecDeque::new(),
+            positions: [anchor].into(),
+            finalized: (anchor.slot, anchor.root),
+            justified_slot: 0,
+            head_status: None,
+        }
+    }
+
+    pub fn has_anchor_block(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    pub fn find_index(&self, root: Root) -> Option<usize> {
+        self.blocks.iter().rposition(|block| block.root == root)
+    }
+
+    pub fn get_block(&self, index: usize) -> &BlockSummary {
+        &self.blocks[index]
+    }
+
+    /// Replaces the blocks after the first `kept_count`.
+    pub fn replace_blocks(
+        &mut self,
+        kept_count: usize,
+        blocks: impl Iterator<Item = BlockSummary>,
+    ) {
+        self.blocks.truncate(kept_count);
+        self.positions.truncate(kept_count.max(1));
+        self.blocks.extend(blocks);
+        (self.head_status, self.justified_slot) = (None, 0);
+    }
+
+    /// Moves the anchor to a finalized block before the start slot. All of those have one state.
+    pub fn skip_to_block(&mut self, slot: Slot, root: Root) -> Result<(), StoreError> {
+        let anchor = Position { slot, root, ..self.store.get_anchor() };
+        self.replace_blocks(0, std::iter::empty());
+        (self.positions[0], self.finalized) = (anchor, (slot, root));
+        Ok(self.store.append_position(anchor)?)
+    }
+
+    /// Returns whether the path includes the payload of the block at `index`, and the rules may execute it.
+    fn is_executable(&self, index: usize) -> bool {
+        let Some(block) = self.blocks.get(index) else { return false };
+        let is_included = match self.blocks.get(index + 1) {
+            Some(child) => child.parent.parent_payload_hash == block.payload_hash,
+            None => self.head_status == Some(PayloadStatus::Full),
+        };
+        is_included && block.slot >= self.rules.get_start_slot()
+    }
+
+    /// Returns the head after the path's branch of the block at `index`, which has a position.
+    fn find_head_after(&self, index: usize) -> Option<ExecutionHead> {
+        match self.is_executable(index) {
+            true => self.store.find_outcome(self.blocks[index].root),
+            false => Some(self.positions[index].head),
+        }
+    }
+
+    fn compute_mix(&self, index: usize) -> Root {
+        let BlockSummary { slot, randao_reveal, .. } = &self.blocks[index];
+        self.rules.compute_mix(self.positions[index].parent_mix, *slot, randao_reveal)
+    }
+
+    /// Extends the positions as far as outcomes are known, and stores the finalized ones. A position
+    /// precedes its block's payload, which only a finalized child decides.
+    pub fn derive_positions(&mut self) -> Result<(), StoreError> {
+        while let Some(&BlockSummary { slot, root, .. }) = self.blocks.get(self.positions.len())
+            && let Some(head) = self.find_head_after(self.positions.len() - 1)
+        {
+            let parent_mix = self.compute_mix(self.positions.len() - 1);
+            self.positions.push_back(Position { slot, root, parent_mix, head });
+        }
+        while let Some(position) = self.positions.get(1).filter(|it| it.slot <= self.finalized.0) {
+            self.store.append_position(*position)?;
+            self.positions.pop_front();
+            self.blocks.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Returns the newest execution block that is derived.
+    pub fn get_derived_head(&self) -> ExecutionHead {
+        let index = self.positions.len() - 1;
+        self.find_head_after(index).unwrap_or(self.positions[index].head)
+    }
+
+    /// Returns the derived execution block with `number`.
+    pub fn find_head(&self, number: u64) -> Result<Option<ExecutionHead>, StoreError> {
+        if number < self.positions[0].head.number {
+            return self.store.find_finalized_head(number).map(Some);
+        }
+        let index = self.positions.partition_point(|position| position.head.number < number);
+        let head = self.positions.get(index).map_or_else(|| self.get_derived_head(), |it| it.head);
+        Ok((head.number == number).then_some(head))
+    }
+
+    pub fn get_justified_head(&self) -> ExecutionHead {
+        let count = self.positions.partition_point(|it| it.slot <= self.justified_slot);
+        self.positions[count.saturating_sub(1)].head
+    }
+
+    /// Returns the indices of the blocks whose payloads still need an outcome. The first has a position.
+    pub fn iter_undecided(&self) -> impl Iterator<Item = usize> {
+        (self.positions.len() - 1..self.blocks.len()).filter(|index| {
+            self.is_executable(*index)
+                && self.store.find_outcome(self.blocks[*index].root).is_none()
+        })
+    }
+
+    /// Returns the context of the payload of the block at `index`, which has a position.
+    pub fn get_context(&self, index: usize) -> PayloadContext {
+        let Position { slot, parent_mix, head, .. } = self.positions[index];
+        let parent_block_root = self.blocks[index].parent.parent_block_root;
+        PayloadContext { slot, parent_block_root, randao_mix: parent_mix, parent: head }
+    }
+
+    /// Returns the index of the block of `branch`, if that has a position, and whether `branch` has
+    /// a payload of it that the rules may execute.
+    pub fn find_branch(&self, branch: BidParent) -> Option<(usize, bool)> {
+        let index = self.find_index(branch.parent_block_root)?;
+        let block = &self.blocks[index];
+        let is_full = branch.parent_payload_hash == block.payload_hash;
+        let has_payload = is_full && block.slot >= self.rules.get_start_slot();
+        (index < self.positions.len()).then_some((index, has_payload))
+    }
+
+    /// Returns the context of a payload of `slot` in a child of the block at `index`.
+    pub fn get_child_context(
+        &self,
+        index: usize,
+        slot: Slot,
+        head: ExecutionHead,
+    ) -> PayloadContext {
+        let (parent_block_root, randao_mix) = (self.blocks[index].root, self.compute_mix(index));
+        PayloadContext { slot, parent_block_root, randao_mix, parent: head }
+    }
+}

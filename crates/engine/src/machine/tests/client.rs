@@ -1,0 +1,141 @@
+//! A model of an execution client. Like the real ones, it accepts withdrawals, any later timestamp, any
+//! known parent and any head.
+
+use std::collections::HashMap;
+
+use alloy_rpc_types_engine::{
+    ForkchoiceState, ForkchoiceUpdated, PayloadAttributes, PayloadId, PayloadStatus,
+    PayloadStatusEnum,
+};
+use cassowary_types::Root;
+
+use super::chain::{FAILING_TRANSACTION, create_block};
+use crate::machine::{ClientBlock, ClientRequest, ClientStatus, Response};
+use crate::rules::{ExecutionBlock, ExecutionConfig};
+
+#[derive(Clone)]
+pub struct ModelClient {
+    pub config: ExecutionConfig,
+    /// The number and the parent of each executed block.
+    blocks: HashMap<Root, (u64, Root)>,
+    /// The canonical hashes by number.
+    pub chain: Vec<Root>,
+    pub safe: Root,
+    pub finalized: Option<ClientBlock>,
+    /// Whether it executes a block only once an update has named it as the head.
+    pub defers_execution: bool,
+    deferred_blocks: HashMap<Root, ExecutionBlock>,
+    proposed_hash: Root,
+    built_blocks: Vec<ExecutionBlock>,
+}
+
+impl ModelClient {
+    pub fn new(config: ExecutionConfig) -> Self {
+        Self {
+            config,
+            blocks: [(config.genesis_hash, (0, Root::ZERO))].into(),
+            chain: vec![config.genesis_hash],
+            safe: config.genesis_hash,
+            finalized: None,
+            defers_execution: false,
+            deferred_blocks: HashMap::new(),
+            proposed_hash: Root::ZERO,
+            built_blocks: Vec::new(),
+        }
+    }
+
+    pub fn get_head(&self) -> ClientBlock {
+        ClientBlock { hash: *self.chain.last().unwrap(), number: self.chain.len() as u64 - 1 }
+    }
+
+    /// Keeps only the canonical blocks up to `number`.
+    pub fn restart_at(&mut self, number: u64) {
+        self.chain.truncate(number as usize + 1);
+        self.blocks.retain(|hash, (number, _)| self.chain.get(*number as usize) == Some(hash));
+        self.finalized = self.finalized.filter(|finalized| finalized.number <= number);
+        self.deferred_blocks.clear();
+        self.built_blocks.clear();
+    }
+
+    fn execute_block(&mut self, block: &ExecutionBlock) -> PayloadStatus {
+        let fields = block.get_fields();
+        if self.blocks.contains_key(&fields.block_hash) {
+            return PayloadStatus::from_status(PayloadStatusEnum::Valid);
+        }
+        if !self.blocks.contains_key(&fields.parent_hash) {
+            return PayloadStatus::from_status(PayloadStatusEnum::Syncing);
+        }
+        if self.defers_execution && self.proposed_hash != fields.block_hash {
+            self.deferred_blocks.insert(fields.block_hash, block.clone());
+            return PayloadStatus::from_status(PayloadStatusEnum::Accepted);
+        }
+        if fields.transactions.contains(&FAILING_TRANSACTION) {
+            let status = PayloadStatusEnum::Invalid { validation_error: "failed".into() };
+            return PayloadStatus::new(status, Some(fields.parent_hash));
+        }
+        self.blocks.insert(fields.block_hash, (fields.block_number, fields.parent_hash));
+        PayloadStatus::from_status(PayloadStatusEnum::Valid)
+    }
+
+    fn update_forkchoice(
+        &mut self,
+        state: ForkchoiceState,
+        attributes: Option<&PayloadAttributes>,
+    ) -> ForkchoiceUpdated {
+        if let Some(block) = self.deferred_blocks.remove(&state.head_block_hash) {
+            self.proposed_hash = state.head_block_hash;
+            self.execute_block(&block);
+        }
+        if !self.blocks.contains_key(&state.head_block_hash) {
+            return ForkchoiceUpdated::from_status(PayloadStatusEnum::Syncing);
+        }
+        let get_parent = |hash: &Root| Some(self.blocks[hash].1).filter(|it| !it.is_zero());
+        self.chain = std::iter::successors(Some(state.head_block_hash), get_parent).collect();
+        self.chain.reverse();
+        let [safe_number, number] =
+            [state.safe_block_hash, state.finalized_block_hash].map(|hash| {
+                self.chain.iter().position(|it| *it == hash).expect("an ancestor of the head")
+            });
+        assert!(number <= safe_number, "the safe block precedes the finalized one");
+        self.safe = state.safe_block_hash;
+        self.finalized =
+            Some(ClientBlock { hash: state.finalized_block_hash, number: number as u64 });
+        let updated = ForkchoiceUpdated::from_status(PayloadStatusEnum::Valid);
+        let (Some(attributes), head) = (attributes, self.get_head()) else { return updated };
+        assert_eq!(attributes.withdrawals, Some(Vec::new()));
+        let PayloadAttributes { timestamp, prev_randao, parent_beacon_block_root, .. } =
+            *attributes;
+        let parent = (head.hash, head.number);
+        self.built_blocks.push(create_block(
+            parent,
+            timestamp,
+            prev_randao,
+            parent_beacon_block_root.unwrap(),
+        ));
+        updated.with_payload_id(PayloadId::new((self.built_blocks.len() as u64 - 1).to_le_bytes()))
+    }
+
+    pub fn answer_request(&mut self, request: &ClientRequest) -> Result<Response, String> {
+        Ok(match request {
+            ClientRequest::GetStatus => {
+                let (config, finalized) = (self.config, self.finalized);
+                Response::Status(ClientStatus {
+                    config,
+                    head_number: self.get_head().number,
+                    finalized,
+                })
+            }
+            ClientRequest::GetBlockHash(number) => {
+                Response::BlockHash(self.chain.get(*number as usize).copied())
+            }
+            ClientRequest::NewPayload(block) => Response::Verdict(self.execute_block(block)),
+            ClientRequest::UpdateForkchoice(state, attributes) => {
+                Response::Forkchoice(self.update_forkchoice(*state, attributes.as_deref()))
+            }
+            ClientRequest::GetPayload { id, .. } => {
+                let block = self.built_blocks.get(u64::from_le_bytes(id.0.0) as usize);
+                Response::Built(block.ok_or("unknown payload")?.clone().into())
+            }
+        })
+    }
+}

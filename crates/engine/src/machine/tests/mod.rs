@@ -1,0 +1,301 @@
+#![allow(clippy::unwrap_used)]
+
+mod chain;
+mod client;
+mod random;
+mod world;
+
+use std::iter::repeat_n;
+
+use alloy_primitives::Address;
+use alloy_rpc_types_engine::{PayloadStatus as Verdict, PayloadStatusEnum};
+use cassowary_storage::{Disk, MemoryDisk};
+use cassowary_types::{Head, PayloadStatus, Root};
+
+use self::chain::{GENESIS_TIME, Kind, TRAPS, create_rules};
+use self::world::World;
+use super::{Action, ClientRequest, EngineMachine, NodeRequest, Response};
+use crate::store::StoreError;
+
+fn create_verdict(status: PayloadStatusEnum, latest_valid_hash: Option<Root>) -> Response {
+    Response::Verdict(Verdict::new(status, latest_valid_hash))
+}
+
+fn create_rejection(latest_valid_hash: Option<Root>) -> Response {
+    create_verdict(PayloadStatusEnum::Invalid { validation_error: "bad".into() }, latest_valid_hash)
+}
+
+fn is_new_payload(action: &Action) -> bool {
+    matches!(action, Action::SendToClient { request: ClientRequest::NewPayload(_), .. })
+}
+
+/// Returns a converged world with 100 valid payloads, of which 31 are finalized.
+fn create_finalized_world() -> World {
+    let mut world = World::default();
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 100));
+    world.chain.finalize_epoch(1);
+    world.expect_convergence();
+    world.sent_numbers.clear();
+    world.head_numbers.clear();
+    world
+}
+
+#[test]
+fn each_trap_is_skipped_without_the_client_and_the_chain_continues() {
+    for kind in TRAPS {
+        let mut world = World::default();
+        world.chain.add_full_blocks([Kind::Valid, Kind::Valid, kind, Kind::Valid]);
+        world.expect_convergence();
+        assert_eq!(world.sent_numbers, [1, 2, 3], "{kind:?}");
+    }
+}
+
+#[test]
+fn invalid_payload_is_skipped() {
+    let mut world = World::default();
+    world.chain.add_full_blocks([Kind::Valid, Kind::Failing, Kind::Valid]);
+    world.expect_convergence();
+    assert_eq!(world.sent_numbers, [1, 2, 2]);
+}
+
+#[test]
+fn only_the_first_slot_of_a_second_executes() {
+    let mut world = World::new(create_rules(500, 0));
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 6));
+    world.expect_convergence();
+    assert_eq!(world.client.get_head().number, 4);
+}
+
+#[test]
+fn every_answer_but_a_verdict_on_the_block_stalls_and_skips_nothing() {
+    let answers: [fn() -> Result<Response, String>; 5] = [
+        || Err("internal error".into()),
+        || Err("timeout".into()),
+        || Ok(create_verdict(PayloadStatusEnum::Syncing, None)),
+        || Ok(create_verdict(PayloadStatusEnum::Accepted, None)),
+        || Ok(create_rejection(Some(Root::repeat_byte(3)))),
+    ];
+    for answer in answers {
+        let mut world = create_finalized_world();
+        world.chain.add_full_blocks(repeat_n(Kind::Valid, 100));
+        world.chain.finalize_epoch(4);
+        world.run_intercepted(|action| is_new_payload(action).then(answer));
+        assert_eq!((world.client.get_head().number, world.finalized_floor), (100, 100));
+        world.restart_machine(world.disk.copy_synced());
+        world.expect_convergence();
+    }
+}
+
+#[test]
+fn missing_or_false_payload_stalls_and_skips_nothing() {
+    for is_missing in [true, false] {
+        let mut world = create_finalized_world();
+        world.chain.add_full_blocks([Kind::Valid, Kind::Valid]);
+        world.run_intercepted(|action| {
+            let is_target =
+                matches!(action, Action::SendToNode { request: NodeRequest::Payload(101), .. });
+            let false_payload = (!is_missing).then(|| Response::Payload(Default::default()));
+            is_target.then(|| false_payload.ok_or("410".into()))
+        });
+        assert_eq!(world.client.get_head().number, 100);
+        world.expect_convergence();
+    }
+}
+
+#[test]
+fn client_that_rejects_its_earlier_block_stalls() {
+    let mut world = create_finalized_world();
+    world.restart_client_at(90);
+    world.run_intercepted(|action| is_new_payload(action).then(|| Ok(create_rejection(None))));
+    assert_eq!(world.client.get_head().number, 90);
+    world.expect_convergence();
+}
+
+#[test]
+fn client_that_defers_execution_is_asked_to_execute_and_still_judges() {
+    let mut world = World::default();
+    world.client.defers_execution = true;
+    world.chain.add_full_blocks([Kind::Valid, Kind::Failing, Kind::Valid]);
+    world.expect_convergence();
+}
+
+#[test]
+fn finalized_block_finalizes_only_its_parents_payload() {
+    let mut world = World::default();
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 32));
+    world.chain.finalize_epoch(1);
+    world.expect_convergence();
+    assert_eq!((world.client.get_head().number, world.finalized_floor), (32, 31));
+
+    let empty_branch = Head { payload_status: PayloadStatus::Empty, ..world.chain.view.head };
+    world.chain.add_block(empty_branch, 33, Kind::Valid);
+    world.restart_machine(world.disk.copy_synced());
+    world.expect_convergence();
+    assert_eq!((world.client.get_head().number, world.finalized_floor), (31, 31));
+}
+
+#[test]
+fn reorganization_executes_only_the_new_branch_and_shows_no_older_head() {
+    let mut world = create_finalized_world();
+    let fork = world.chain.view.head;
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 2));
+    world.expect_convergence();
+    world.chain.add_block(fork, 103, Kind::Valid);
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 3));
+    world.expect_convergence();
+    assert_eq!(world.sent_numbers, [101, 102, 101, 102, 103]);
+    assert!(world.head_numbers.is_sorted(), "{:?}", world.head_numbers);
+}
+
+#[test]
+fn restart_after_a_power_loss_repeats_no_payload_and_keeps_the_head() {
+    let mut world = create_finalized_world();
+    world.chain.add_full_blocks([Kind::Failing, Kind::Valid]);
+    world.expect_convergence();
+    (world.sent_numbers, world.head_numbers) = Default::default();
+    world.restart_machine(world.disk.copy_synced());
+    world.run_intercepted(|action| {
+        assert!(!matches!(action, Action::SendToNode { request: NodeRequest::Payload(_), .. }));
+        None
+    });
+    assert!(world.has_converged() && world.sent_numbers.is_empty());
+    assert!(world.head_numbers.iter().all(|number| *number == 101), "{:?}", world.head_numbers);
+}
+
+#[test]
+fn finality_reaches_the_client_only_once_it_is_durable() {
+    let mut world = create_finalized_world();
+    world.chain.finalize_epoch(2);
+    world.publish_view();
+    while let Some(index) = world.pending.iter().position(|it| !matches!(it, Action::Sync(_))) {
+        let action = world.pending.remove(index).unwrap();
+        world.perform_action(action);
+    }
+    assert_eq!(world.finalized_floor, 31);
+    world.expect_convergence();
+    assert_eq!(world.finalized_floor, 63);
+}
+
+#[test]
+fn client_that_has_lost_blocks_gets_exactly_those_again() {
+    for number in [0, 7, 31, 99] {
+        let mut world = create_finalized_world();
+        world.restart_client_at(number);
+        world.expect_convergence();
+        assert_eq!(world.sent_numbers, Vec::from_iter(number + 1..=100));
+    }
+}
+
+#[test]
+fn lost_or_damaged_state_is_derived_again_without_lowering_finality() {
+    for offset in [None, Some(0), Some(2000)] {
+        let mut world = create_finalized_world();
+        let disk = offset.map_or_else(MemoryDisk::default, |_| world.disk.copy_synced());
+        offset.inspect(|it| disk.open_file("finalized").unwrap().write_at(*it, b"damage").unwrap());
+        world.restart_machine(disk);
+        world.expect_convergence();
+        assert_eq!(world.finalized_floor, 31);
+    }
+}
+
+#[test]
+fn state_of_another_execution_chain_is_refused() {
+    let world = create_finalized_world();
+    let mut rules = world.chain.rules.clone();
+    rules.execution.chain_id += 1;
+    let result = EngineMachine::open(rules, &world.disk.copy_synced(), Address::ZERO);
+    assert!(matches!(result.err(), Some(StoreError::OtherChain)));
+}
+
+#[test]
+fn replaced_client_of_another_chain_judges_nothing() {
+    let mut world = create_finalized_world();
+    world.restart_client_at(0);
+    world.client.config.chain_id += 1;
+    world.run_two_slots();
+    assert_eq!(world.sent_numbers, [0; 0]);
+}
+
+#[test]
+fn node_whose_chain_lacks_a_finalized_block_is_not_followed() {
+    for finalizes_fork in [false, true] {
+        let mut world = create_finalized_world();
+        let (view, head) = (world.chain.view, world.client.get_head());
+        let root = world.chain.find_ancestor(view.head.root, 20).summary.root;
+        world.chain.add_block(Head { root, slot: 20, ..view.head }, 21, Kind::Failing);
+        world.chain.add_full_blocks(repeat_n(Kind::Valid, 150));
+        let mut fork_view = world.chain.view;
+        if finalizes_fork {
+            world.chain.finalize_epoch(3);
+            fork_view = world.chain.view;
+        }
+        world.chain.view = view;
+        world.send_event(super::Event::View(fork_view));
+        for _ in 0..1000 {
+            match world.pending.pop_front() {
+                Some(action) => world.perform_action(action),
+                None => world.advance_time(),
+            }
+        }
+        assert_eq!((world.client.get_head(), world.sent_numbers.len()), (head, 0));
+        world.chain.add_full_blocks([Kind::Valid]);
+        world.expect_convergence();
+    }
+}
+
+#[test]
+fn late_follower_reads_nothing_from_before_the_execution_genesis() {
+    let mut world = World::new(create_rules(12_000, GENESIS_TIME + 12 * 500));
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 900));
+    world.chain.finalize_epoch(26);
+    let mut request_count = 0;
+    world.run_intercepted(|action| {
+        request_count += usize::from(matches!(action, Action::SendToNode { .. }));
+        None
+    });
+    assert!(world.has_converged());
+    assert_eq!(world.sent_numbers, Vec::from_iter(1..=400));
+    assert!((800..820).contains(&request_count), "{request_count} requests");
+}
+
+#[test]
+fn both_branches_are_built_and_the_head_returns() {
+    for head_status in [PayloadStatus::Full, PayloadStatus::Empty] {
+        let mut world = create_finalized_world();
+        world.chain.add_block(world.chain.view.head, 101, Kind::Valid);
+        world.chain.view.head.payload_status = head_status;
+        world.expect_convergence();
+        let ids = [PayloadStatus::Empty, PayloadStatus::Full].map(|payload_status| {
+            world.request_build(Head { payload_status, ..world.chain.view.head }, 102)
+        });
+        world.expect_convergence();
+        assert_eq!(ids.map(|id| world.build_results[&id]), [true, true]);
+    }
+}
+
+#[test]
+fn withheld_payload_prevents_only_the_build_on_it() {
+    let mut world = create_finalized_world();
+    world.chain.add_block(world.chain.view.head, 101, Kind::Valid);
+    world.expect_convergence();
+    let ids = [PayloadStatus::Full, PayloadStatus::Empty].map(|payload_status| {
+        world.request_build(Head { payload_status, ..world.chain.view.head }, 102)
+    });
+    world.run_intercepted(|action| {
+        matches!(action, Action::SendToNode { .. }).then(|| Err("503".into()))
+    });
+    assert_eq!(ids.map(|id| world.build_results[&id]), [false, true]);
+}
+
+#[test]
+fn built_block_that_followers_would_skip_gets_no_bid() {
+    let mut world = create_finalized_world();
+    let mut block = world.chain.create_valid_block(world.chain.view.head, 101).unwrap();
+    block.payload.blob_gas_used = 1 << 17;
+    let id = world.request_build(world.chain.view.head, 101);
+    world.run_intercepted(|action| {
+        matches!(action, Action::SendToClient { request: ClientRequest::GetPayload { .. }, .. })
+            .then(|| Ok(Response::Built(block.clone().into())))
+    });
+    assert!(!world.build_results[&id]);
+}
