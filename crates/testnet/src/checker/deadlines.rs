@@ -15,8 +15,8 @@ const MIN_SPARE_RATE_FRACTION: f64 = 0.1;
 const CHECKPOINT_BYTES_PER_VALIDATOR: f64 = 11.0;
 const RECORD_BYTES_PER_SLOT: f64 = 400.0;
 const DEFAULT_HISTORY_PAYLOAD_BYTES: f64 = 1024.0;
-/// The last finalized checkpoint is at most this far before the tip of the generated history.
-const CHECKPOINT_AGE_EPOCHS: u64 = 3;
+/// The last finalized checkpoint is this far before the epoch of the generated history's tip.
+const CHECKPOINT_AGE_EPOCHS: u64 = 2;
 const BYTES_PER_MS_PER_MBIT_S: f64 = 125.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,8 +125,9 @@ fn count_missing_bytes(
         let outage_slots = faults.iter().map(|fault| fault.slots.end - fault.slots.start);
         return outage_slots.fold(process.start_slot, f64::max) * payload_bytes;
     }
-    let checkpoint_age_slots =
-        (CHECKPOINT_AGE_EPOCHS + class.checkpoint_spread_epochs) * SLOTS_PER_EPOCH;
+    let checkpoint_age_slots = (CHECKPOINT_AGE_EPOCHS + class.checkpoint_spread_epochs)
+        * SLOTS_PER_EPOCH
+        + scenario.history_slots % SLOTS_PER_EPOCH;
     let (record_count, payload_count) = match milestone {
         Milestone::FirstHead => (0, checkpoint_age_slots),
         Milestone::CompleteHistory => {

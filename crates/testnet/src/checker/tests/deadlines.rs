@@ -30,8 +30,8 @@ fn assert_first_head_deadline(expected_slot: u64, configure: impl FnOnce(&mut Sc
 #[test]
 fn first_head_deadline_follows_the_payloads_after_the_checkpoint() {
     assert_first_head_deadline(16, |_| {});
-    // 96 payloads of 1.24 MB take 9.5 s.
-    assert_first_head_deadline(31, |scenario| scenario.history_payload_bytes = Some(1_000_000));
+    // 64 payloads of 1.24 MB take 6.4 s.
+    assert_first_head_deadline(24, |scenario| scenario.history_payload_bytes = Some(1_000_000));
 }
 
 #[test]
