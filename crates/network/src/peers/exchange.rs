@@ -105,7 +105,12 @@ impl PeerManager {
         is_accepted: bool,
     ) -> HelloReply {
         let hints = match hello.needs_hints {
-            true => self.known_peers.sample_hints(peer, hello, &mut self.random),
+            true => self.known_peers.sample_hints(
+                peer,
+                remote_address.ip().into(),
+                hello,
+                &mut self.random,
+            ),
             false => Vec::new(),
         };
         let observed_ip = encode_ip(remote_address.ip());
@@ -122,7 +127,7 @@ impl PeerManager {
         now: Timestamp,
     ) -> PeerRecord {
         let record = match record.get_peer() == peer {
-            true => record.resolve_local_ips(remote_address.ip()),
+            true => record.resolve_own_addresses(remote_address.ip()),
             false => PeerRecord::new(peer, None),
         };
         self.known_peers.insert_own_record(record, remote_address, now);
@@ -141,7 +146,7 @@ impl PeerManager {
         let is_sender_near = self.known_peers.get(peer).and_then(Peer::is_near);
         let (source, mut source_count) = (remote_address.ip().into(), 0);
         for hint in reply.hints.iter().take(MAX_RECORDS_PER_REPLY) {
-            let record = hint.record.resolve_local_ips(remote_address.ip());
+            let record = hint.record.resolve_hinted_addresses(remote_address.ip());
             if record.get_address().is_none() || self.is_refused(record.get_peer(), now) {
                 continue;
             }

@@ -11,6 +11,7 @@ use indexmap::IndexMap;
 use rand::{Rng, RngExt};
 
 use super::limits::*;
+use super::scope::Scope;
 use super::{Hello, Hint, PeerRecord};
 use crate::relay::RelayFailures;
 
@@ -195,7 +196,13 @@ impl KnownPeers {
 
     /// Samples the hints that answer `hello`: holders of its segment, a few history sources, a quarter for
     /// each other need, and the rest from all nodes. Each part prefers distinct hosts.
-    pub fn sample_hints(&self, asker: PeerId, hello: &Hello, random: &mut impl Rng) -> Vec<Hint> {
+    pub fn sample_hints(
+        &self,
+        asker: PeerId,
+        asker_scope: Scope,
+        hello: &Hello,
+        random: &mut impl Rng,
+    ) -> Vec<Hint> {
         let mut indices = Vec::new();
         let mut add_sample = |count: usize, is_match: &dyn Fn(&Peer) -> bool| {
             let end = MAX_RECORDS_PER_REPLY.min(indices.len() + count);
@@ -209,7 +216,7 @@ impl KnownPeers {
                     && !peer.is_banned
                     && is_match(peer)
                     && (spare_indices.len() < count || !hosts.contains(&peer.source))
-                    && peer.record.get_address().is_some()
+                    && peer.record.restrict_to_scope(asker_scope).get_address().is_some()
                     && peer.record.get_peer() != asker
                     && !indices.contains(&index)
                 {
@@ -244,7 +251,7 @@ impl KnownPeers {
         }
         add_sample(MAX_RECORDS_PER_REPLY, &|_| true);
         let create_hint = |peer: &Peer| Hint {
-            record: peer.record,
+            record: peer.record.restrict_to_scope(asker_scope),
             is_history_source: peer.is_verified_source,
             is_near: peer.is_near() == Some(true),
         };

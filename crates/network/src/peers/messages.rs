@@ -8,6 +8,8 @@ use cassowary_types::p2p::{HistoryCoverage, PeerId};
 use cassowary_types::share::{Segment, ShareRecord};
 use ssz_derive::{Decode, Encode};
 
+use super::scope::Scope;
+
 /// What a node says about itself, and what others pass on about it. Records are unsigned hints:
 /// the handshake proves the identity, and the node's own record replaces the hint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -89,17 +91,34 @@ impl PeerRecord {
         self.get_history() != HistoryCoverage::Recent
     }
 
-    /// Replaces an IP address that has a meaning only on the sender's host with `sender_ip` if
-    /// their families match, and removes every address that cannot be dialled.
-    pub(super) fn resolve_local_ips(self, sender_ip: IpAddr) -> Self {
+    /// Converts the sender's record about itself. An IP address that is unspecified, or has a narrower
+    /// scope than `sender_ip`, becomes `sender_ip` if their families match, as behind a forwarded port.
+    pub(super) fn resolve_own_addresses(self, sender_ip: IpAddr) -> Self {
         let sender_ip = sender_ip.to_canonical();
-        self.with_addresses(self.iter_addresses().filter_map(|address| {
+        let addresses = self.iter_addresses().filter_map(|address| {
             let ip = address.ip();
-            if ip.is_unspecified() || (ip.is_loopback() && !sender_ip.is_loopback()) {
-                (ip.is_ipv6() == sender_ip.is_ipv6()).then_some((sender_ip, address.port()).into())
-            } else {
-                (!ip.is_multicast() && ip != Ipv4Addr::BROADCAST).then_some(address)
+            match ip.is_unspecified() || Scope::from(ip) < Scope::from(sender_ip) {
+                true => (ip.is_ipv6() == sender_ip.is_ipv6())
+                    .then_some((sender_ip, address.port()).into()),
+                false => Some(address),
             }
+        });
+        self.with_addresses(addresses).restrict_to_scope(sender_ip.into())
+    }
+
+    /// Converts the sender's record about a third node, which a loopback address puts on the sender's host.
+    pub(super) fn resolve_hinted_addresses(self, sender_ip: IpAddr) -> Self {
+        self.restrict_to_scope(sender_ip.into()).resolve_own_addresses(sender_ip)
+    }
+
+    /// Keeps the addresses that a node can dial if the record reaches it over `scope`, and those that
+    /// it resolves to the sender's.
+    pub(super) fn restrict_to_scope(self, scope: Scope) -> Self {
+        self.with_addresses(self.iter_addresses().filter(|address| {
+            let ip = address.ip();
+            (ip.is_unspecified() || ip.is_loopback() || Scope::from(ip) >= scope)
+                && !ip.is_multicast()
+                && ip != Ipv4Addr::BROADCAST
         }))
     }
 }

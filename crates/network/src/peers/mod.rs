@@ -23,6 +23,7 @@ mod lost_peers;
 mod messages;
 mod names;
 mod reputation;
+mod scope;
 mod search;
 mod transfers;
 

@@ -29,6 +29,8 @@ pub struct Connection {
     pub wire_version: Option<u32>,
     /// The destination of the peer's packets.
     pub local_ip: Option<IpAddr>,
+    /// The current port of a peer that this node has dialled. quinn keeps the first one.
+    pub dialled_port: Option<u16>,
     pub created_at: Instant,
     /// The time by which a dialled peer must send its first packet.
     pub reply_deadline: Option<Instant>,
@@ -117,6 +119,7 @@ impl Connection {
             peer: None,
             wire_version: None,
             local_ip: quic.local_ip(),
+            dialled_port: quic.side().is_client().then(|| quic.remote_address().port()),
             created_at: now,
             reply_deadline: None,
             active_at: now,
@@ -278,7 +281,7 @@ impl Connection {
             (self.flush_queue, self.urgency) = (None, Urgency::Deferrable);
             return None;
         };
-        let transmit = Transmit::from(transmit);
+        let transmit = self.address_transmit(transmit);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
         self.path.sent_packet_count += sent_count as u64;
         self.active_at = now;

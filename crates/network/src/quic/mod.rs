@@ -12,6 +12,7 @@ mod load;
 #[cfg(feature = "testing")]
 mod null_crypto;
 mod pacer;
+mod rebinding;
 mod record;
 mod requests;
 mod round;
@@ -76,6 +77,8 @@ pub struct Transport {
     /// Indexed by `ConnectionHandle`: the connection and its next timer.
     slots: Vec<(ConnectionId, Option<Instant>)>,
     connection_count: u64,
+    /// The last source with another port than the dialled one, of each connection that has had any.
+    rebound_sources: BTreeMap<ConnectionId, SocketAddr>,
     /// The connections with `has_events`.
     touched: Vec<ConnectionId>,
     events: Events,
@@ -102,6 +105,7 @@ impl Transport {
             connections: BTreeMap::new(),
             slots: Vec::new(),
             connection_count: 0,
+            rebound_sources: BTreeMap::new(),
             touched: Vec::new(),
             events: VecDeque::new(),
             unpaced_packets: VecDeque::new(),
@@ -209,7 +213,8 @@ impl Transport {
         connection.quic.close(self.now, 0u32.into(), Bytes::new());
         let mut packet = Vec::new();
         let transmit = connection.quic.poll_transmit(self.now, 1, &mut packet);
-        self.send_unpaced(transmit, packet);
+        self.send_unpaced(transmit.map(|it| connection.address_transmit(it)), packet);
+        self.rebound_sources.remove(&id);
         self.endpoint.handle_event(connection.handle, EndpointEvent::drained());
         self.slots[connection.handle.0].1 = None;
         self.scheduler.remove_connection(id);
@@ -232,7 +237,7 @@ impl Transport {
         (self.endpoint, self.client_config) = self.config.create_endpoint(self.token_clock.clone());
     }
 
-    fn send_unpaced(&mut self, transmit: Option<quinn_proto::Transmit>, packet: Vec<u8>) {
+    fn send_unpaced(&mut self, transmit: Option<impl Into<Transmit>>, packet: Vec<u8>) {
         if self.unpaced_packets.len() < MAX_UNPACED_PACKETS {
             self.unpaced_packets.extend(transmit.map(|transmit| (transmit.into(), packet)));
         }
@@ -254,7 +259,7 @@ impl Transport {
         let times = hints::remove_hints(&mut bytes);
         let mut reply = Vec::new();
         self.token_clock.0.store((self.now - self.origin.0).as_secs(), Ordering::Relaxed);
-        match self.endpoint.handle(arrived_at, source, local_ip, None, bytes, &mut reply) {
+        match self.route_datagram(source, local_ip, bytes, arrived_at, &mut reply) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let id = self.slots[handle.0].0;
                 let connection = self.connections.get_mut(&id);
@@ -263,7 +268,7 @@ impl Transport {
                 };
                 connection.reply_deadline = None;
                 connection.local_ip = connection.local_ip.or(local_ip);
-                connection.quic.handle_event(event);
+                connection.handle_packet(source, event);
                 let arrival_ticks = hints::count_ticks(arrived_at - self.origin.0);
                 connection.path.delay_meter.record_arrival(times, arrival_ticks);
                 connection.process_feedback(&mut self.uplink, arrived_at);
@@ -479,8 +484,7 @@ impl Transport {
 
     /// Returns a number that grows with each authenticated packet from the peer.
     pub fn count_received_frames(&self, id: ConnectionId) -> u64 {
-        let frames = self.connections.get(&id).map(|it| it.quic.stats().frame_rx);
-        frames.map_or(0, |frames| frames.acks + frames.stream + frames.ping)
+        self.connections.get(&id).map_or(0, |it| it.count_activity_frames())
     }
 
     pub fn get_uplink_rate(&self) -> Option<f64> {

@@ -373,12 +373,44 @@ fn restarted_node_and_node_that_dials_itself_keep_their_identities() {
 }
 
 #[test]
-fn connection_survives_a_nat_rebinding() {
+fn connection_follows_each_new_port_of_either_side() {
+    for (index, other_index) in [(1, 0), (0, 1)] {
+        let mut network = create_pair(Crypto::Tls, |config| config).wait_for_connections();
+        // The last change restores the first port.
+        for (id, port) in [(1, 9001), (2, 9002), (3, 9000)] {
+            network.nodes[index].port = port;
+            let request = create_request(id, other_index, Service::Chain, 1 << 20);
+            let result = network.run_request(index, ChannelId::Live, request).0;
+            assert_eq!(result, Ok(1 << 20), "node {index} at port {port}");
+            assert_eq!(count_disconnections(&network.nodes[other_index]), 0);
+        }
+    }
+}
+
+#[test]
+fn forged_or_replayed_packets_from_another_port_do_not_move_a_connection() {
     let mut network = create_pair(Crypto::Tls, |config| config).wait_for_connections();
-    network.nodes[1].port += 1;
-    let request = create_request(1, 0, Service::Chain, 1 << 20);
-    assert_eq!(network.run_request(1, ChannelId::Live, request).0, Ok(1 << 20));
-    assert_eq!(count_disconnections(&network.nodes[0]), 0);
+    let packets = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let recorded_packets = packets.clone();
+    network.is_lost = Box::new(move |source, _, bytes| {
+        recorded_packets.borrow_mut().extend((source == 0).then(|| bytes.to_vec()));
+        false
+    });
+    let request = create_request(1, 0, Service::Chain, 10_000);
+    assert_eq!(network.run_request(1, ChannelId::Live, request).0, Ok(10_000));
+    network.run_for(SECOND);
+    let source = std::net::SocketAddr::new(get_address(0).ip(), 9001);
+    for mut packet in packets.take() {
+        for flipped_bits in [0, 1] {
+            *packet.last_mut().unwrap() ^= flipped_bits;
+            network.nodes[1].core.handle_datagram(source, None, packet[..].into(), network.now);
+        }
+    }
+    let request = create_request(2, 0, Service::Chain, 100);
+    network.send_command(1, ChannelId::Live, NetworkCommand::Request(request));
+    network.nodes[1].core.run_timers(network.now);
+    let transmit = network.nodes[1].core.poll_transmit(network.now, &mut Vec::new());
+    assert_eq!(transmit.unwrap().destination, get_address(0));
 }
 
 /// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
