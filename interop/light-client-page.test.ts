@@ -107,6 +107,43 @@ test("does not repeat a request that the node refuses for good", async () => {
   }
 });
 
+test("does not repeat a request after the 400 of a proxy", async () => {
+  const page = await context.newPage();
+  await page.route(/beacon\/genesis/, (route) => route.fulfill({ status: 400, body: "<html>" }));
+  await page.goto(pageUrl);
+  await page.locator("#problem").getByText(/Stopped.*HTTP 400/).waitFor();
+  await page.close();
+});
+
+test("completes a URL without a scheme, and names an invalid one", async () => {
+  const [page, url] = [await context.newPage(), new URL(pageUrl)];
+  await page.route(`${url.protocol}//node.test:5052/**`, (route) =>
+    route.fulfill({ status: 503, json: { message: "reached" } }),
+  );
+  for (const [api, text] of [
+    ["node.test:5052", "HTTP 503, reached"],
+    ["ftp://node.test", "not an http or https URL"],
+  ] as const) {
+    url.searchParams.set("api", api);
+    await page.goto(url.href);
+    await page.locator("#problem").getByText(text).waitFor();
+  }
+  await page.close();
+});
+
+test("warns while finality stays behind the head", async () => {
+  const page = await context.newPage();
+  await page.goto(pageUrl);
+  await waitForLastPeriod(page);
+  const json = await (await context.request.get(`${apiUrl}/eth/v1/beacon/light_client/finality_update`)).json();
+  await page.route(/finality_update/, (route) => route.fulfill({ json }));
+  const warning = page.getByText(/Finality is \d{3} slots behind the head/);
+  await warning.waitFor();
+  await page.unroute(/finality_update/);
+  await warning.waitFor({ state: "detached" });
+  await page.close();
+});
+
 test("enters the next period without a period's update", async () => {
   const [page, url] = [await context.newPage(), new URL(pageUrl)];
   const checkpointUrl = `${apiUrl}/eth/v1/beacon/blocks/${lastPeriodStart - 64}/root`;

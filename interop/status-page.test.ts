@@ -34,6 +34,7 @@ const liveStatus = ((await (await fetch(`${apiUrl}/cassowary/v1/status`)).json()
 }).data;
 const backfill = {
   missing_chunk_count: "3",
+  missing_block_chunk_count: "2",
   missing_period_count: "1",
   missing_payload_count: "7",
   downloaded_bytes: "2500000",
@@ -61,6 +62,41 @@ test("follows the live chain, and recovers from an outage", async () => {
   await page.getByRole("status").getByText("Unreachable").waitFor();
   await page.context().setOffline(false);
   await page.getByRole("status").getByText("Synced").waitFor();
+});
+
+test("says how old its data is, also in the title of a hidden tab", async () => {
+  const [page] = await openPage();
+  await page.getByRole("status").getByText("Synced").waitFor();
+  await page.evaluate("Object.defineProperty(document, 'hidden', { value: true })");
+  await page.context().setOffline(true);
+  await page.getByRole("status").getByText(/Unreachable: data of .*\d:\d\d:\d\d/).waitFor();
+  assert.match(await page.title(), /^Unreachable/);
+  await page.context().setOffline(false);
+  await page.getByRole("status").getByText("Synced").waitFor();
+  const title = await page.evaluate("document.dispatchEvent(new Event('freeze')), document.title");
+  assert.match(String(title), /^Paused: data of/);
+});
+
+test("keeps the tree still while a reader has scrolled or points at a block", async () => {
+  const [page] = await openPage();
+  const [headTitle, resume] = [page.locator(".block.head title"), page.locator("#resume-tree")];
+  await page.setViewportSize({ width: 400, height: 2000 });
+  await page.locator(".block").nth(8).waitFor({ state: "attached" });
+  const scroll = (): Promise<unknown> => page.evaluate("document.getElementById('tree').scrollLeft = -200");
+  const point = (): Promise<void> => page.locator(".block.head").hover({ force: true });
+  for (const startReading of [scroll, point]) {
+    await startReading();
+    await resume.waitFor();
+    const text = (await headTitle.textContent()) ?? "";
+    const headTile = page.locator("#summary > div", { hasText: "Head slot" }).locator(".value");
+    for (let count = 0; count < 3; count++) {
+      await headTile.filter({ hasNotText: await headTile.innerText() }).waitFor();
+    }
+    assert.equal(await headTitle.textContent(), text);
+    await resume.dispatchEvent("click");
+    await page.mouse.move(0, 0);
+    await headTitle.filter({ hasNotText: text.split("\n")[0] }).waitFor({ state: "attached" });
+  }
 });
 
 test("shows backfill and no head before the node has caught up", async () => {
@@ -96,7 +132,7 @@ test("shows isolation, validators that are not signing, missing payloads and a f
   const [page, problems] = await openPage({ "/cassowary/v1/status": status });
   await page.locator("#state.bad").getByText("Isolated").waitFor();
   await page.getByText("2 validators not signing: the keys have no record").waitFor();
-  assert.match(await page.locator("#summary").innerText(), /slots? old.*100%.*7 payloads missing.*History share.*0 days.*7.0 GB/s);
+  assert.match(await page.locator("#summary").innerText(), /slots? old.*100%.*7 payloads missing.*History share.*blocks of 2 chunks missing.*0 days.*7.0 GB/s);
   await page.getByText("The disk is at its reserve").waitFor();
   assert.deepEqual(problems, []);
 });

@@ -5,6 +5,7 @@
  * @typedef {{ epoch: string, root: string }} Checkpoint
  * @typedef {{ slot: string, root: string, payload_status: PayloadStatus }} Head
  * @typedef {{ missing_chunk_count: string, missing_period_count: string,
+ *   missing_block_chunk_count: string,
  *   missing_payload_count: string, downloaded_bytes: string, has_source: boolean,
  *   bytes_per_second: string, remaining_seconds: string | null }} Backfill
  * @typedef {{ complete: boolean, blocks_complete: boolean,

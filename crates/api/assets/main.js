@@ -28,6 +28,8 @@ const BADGES = {
 
 /** @type {Status | null} Null while the node does not answer. */
 let status = null;
+/** @type {Date | undefined} */
+let statusTime;
 
 /** @type {(text: string, severity: Severity) => void} */
 function showState(text, severity) {
@@ -40,7 +42,7 @@ function showState(text, severity) {
 /** @type {(text: string) => void} */
 function showOutage(text) {
   status = null;
-  showState(text, "bad");
+  showState(statusTime ? `${text}: data of ${statusTime.toLocaleString()}` : text, "bad");
   setChildren("identity");
 }
 
@@ -48,7 +50,7 @@ async function updateStatus() {
   const timer = setTimeout(showOutage, MAX_STATUS_DELAY_MS, "Not responding");
   /** @type {Status} */
   const newStatus = await fetchData("cassowary/v1/status").finally(() => clearTimeout(timer));
-  status = newStatus;
+  [status, statusTime] = [newStatus, new Date()];
   const [text, severity] = BADGES[status.readiness.state];
   const isBackfilling = severity === "good" && !status.history.complete;
   showState(isBackfilling ? `${text}, backfilling` : text, severity);
@@ -57,17 +59,24 @@ async function updateStatus() {
   showHistory(status.history);
 }
 
+/** Each new slot shifts the tree, so it stays as it is while a reader points at it or has scrolled. */
+function updateTreePause() {
+  const tree = getElement("tree");
+  const isPointedAt = matchMedia("(hover: hover)").matches && tree.querySelector(".block:hover");
+  const isPaused = Boolean(isPointedAt) || tree.scrollLeft <= -1;
+  getElement("resume-tree").classList.toggle("invisible", !isPaused);
+  return isPaused;
+}
+
 async function updateTree() {
-  if (!status) return;
+  if (!status || updateTreePause()) return;
   // The head is read just before the tree, which then contains it and rarely a newer one.
   /** @type {Status} */
   const { head } = await fetchData("cassowary/v1/status");
-  setChildren(
-    "tree",
-    head
-      ? drawTree(await fetchData("eth/v2/debug/fork_choice"), head)
-      : createPlaceholder("The node shows its head once it has caught up."),
-  );
+  const content = head
+    ? drawTree(await fetchData("eth/v2/debug/fork_choice"), head)
+    : createPlaceholder("The node shows its head once it has caught up.");
+  if (!updateTreePause()) setChildren("tree", content);
 }
 
 async function updatePeers() {
@@ -95,14 +104,14 @@ const createErrorHandler =
     ids.forEach((id) => setChildren(id, createPlaceholder(`Not available. ${error}`)));
 
 /**
- * Runs `update` now, and then repeatedly while the page is visible.
+ * Runs `update` now, and then repeatedly. A hidden page polls only the status, which its title shows.
  * @param {() => Promise<void>} update
  * @param {(error: unknown) => void} handleError
  * @param {number} intervalFactor
  */
 async function startPolling(update, handleError, intervalFactor = 0) {
   const startTime = performance.now();
-  if (!document.hidden) await update().catch(handleError);
+  if (!document.hidden || update === updateStatus) await update().catch(handleError);
   const intervalMs = Math.min(
     MAX_POLL_INTERVAL_MS,
     intervalFactor * (performance.now() - startTime),
@@ -116,6 +125,9 @@ async function startPolling(update, handleError, intervalFactor = 0) {
   );
 }
 
+// A browser runs no timer of a frozen tab.
+document.addEventListener("freeze", () => showOutage("Paused"));
+getElement("resume-tree").addEventListener("click", () => getElement("tree").scrollTo(0, 0));
 await startPolling(updateStatus, (error) => {
   console.warn(error);
   showOutage("Unreachable");

@@ -66,9 +66,11 @@ function createRecordTile({ complete, verified_slot_count, anchor_slot, backfill
 }
 
 /** @type {(history: HistoryStatus) => HTMLElement} */
-function createShareTile({ share, share_complete, segments }) {
+function createShareTile({ share, share_complete, segments, backfill }) {
   const stored = `${formatInteger(segments.stored_count)} of ${formatCount(segments.share_count, "segment")}`;
   const details = [stored, share_complete ? "complete" : "incomplete"];
+  if (Number(backfill.missing_block_chunk_count) > 0)
+    details.push(`blocks of ${formatCount(backfill.missing_block_chunk_count, "chunk")} missing`);
   if (Number(segments.surplus_count) > 0)
     details.push(`${formatInteger(segments.surplus_count)} await other holders`);
   return createTile(

@@ -6,15 +6,20 @@ const REQUEST_TIMEOUT_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
 const SLOTS_PER_PERIOD = 8192n;
 const MAX_HEAD_AGE_SLOTS = 6n;
+/** A healthy chain finalizes two to three epochs before its head. */
+const MAX_FINALITY_LAG_SLOTS = 5n * 32n;
 /** The signers' clocks outweigh the browser's, so no update counts as one of the future. */
 const MAX_SLOT = 2n ** 64n - 1n;
-const PERMANENT_CODES = [400, 404, 410];
+const GONE_CODES = [404, 410];
 const ROUTE_PREFIX = "/eth/v1/beacon/light_client";
 const RULES_PREFIX = "/cassowary/v1/light_client/rules";
 
 const options = new URLSearchParams(location.search);
-/** @type {Set<string>} The requests for period updates that the node has refused for good. */
-const gonePaths = new Set();
+const apiOption = (options.get("api") ?? "").trim().replace(/\/+$/, "");
+/** A URL without a scheme has that of the page. */
+const apiUrl = apiOption.includes("://") ? apiOption : `${location.protocol}//${apiOption}`;
+/** @type {Map<string, string>} The cause of each request that the node has refused for good. */
+const refusals = new Map();
 
 /** @type {(id: string, text: string) => void} */
 function showText(id, text) {
@@ -37,17 +42,22 @@ function diagnoseFailure(url) {
     () =>
       "the server does not allow this page's origin; the node needs --api-allow-origin, " +
       "or a proxy has answered in its place",
-    () => "the node is unreachable",
+    () =>
+      `the node is unreachable at ${apiUrl}` +
+      (location.protocol === "https:" && url.startsWith("http:")
+        ? "; a page on https can use http only for localhost"
+        : ""),
   );
 }
 
 /**
  * Returns the body of a successful response, or else the cause of the failure, and whether the node
- * would refuse every repetition. A proxy's error has no such body.
+ * would refuse every repetition. A proxy's 404 has no such body, and can end.
  * @param {string} path
  */
 async function requestJson(path) {
-  const url = options.get("api")?.replace(/\/$/, "") + path;
+  if (refusals.has(path)) return { cause: refusals.get(path), isPermanent: true };
+  const url = apiUrl + path;
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(url, { signal }).catch(() => undefined);
   const body = await response?.json().catch(() => undefined);
@@ -55,8 +65,12 @@ async function requestJson(path) {
   if (signal.aborted) return { cause: `no answer within ${REQUEST_TIMEOUT_MS / 1000} s` };
   if (!response) return { cause: await diagnoseFailure(url) };
   const advice = response.ok || response.status === 404 ? "; check the URL and the root" : "";
-  const isPermanent = PERMANENT_CODES.includes(response.status) && body?.code === response.status;
-  return { cause: `HTTP ${response.status}, ${body?.message ?? "no JSON"}${advice}`, isPermanent };
+  const cause = `HTTP ${response.status}, ${body?.message ?? "no JSON"}${advice}`;
+  const isPermanent =
+    response.status === 400 ||
+    (GONE_CODES.includes(response.status) && body?.code === response.status);
+  if (isPermanent) refusals.set(path, cause);
+  return { cause, isPermanent };
 }
 
 /** @type {(path: string, cause?: string) => string} */
@@ -88,11 +102,9 @@ async function fetchPeriodUpdates(client, currentSlot) {
   if (requiredPeriod === undefined) return "";
   for (let period = requiredPeriod; client.hasCommittee(period); period++) {
     const path = `${ROUTE_PREFIX}/updates?start_period=${period}&count=1`;
-    if (gonePaths.has(path)) return "";
     const { body, cause, isPermanent } = await requestJson(path);
     if (isPermanent) {
       if (period + 1n < currentSlot / SLOTS_PER_PERIOD) throw new Error(`${path}: ${cause}`);
-      gonePaths.add(path);
       return "";
     }
     if (!body?.[0]) return describeFailure(path, cause);
@@ -113,7 +125,8 @@ async function applyFinalityUpdate(client, update) {
   const root = client.processFinalityUpdate(update, MAX_SLOT);
   if (root === undefined) return "";
   const path = `${ROUTE_PREFIX}/bootstrap/${root}`;
-  const { body, cause } = await requestJson(path);
+  const { body, cause, isPermanent } = await requestJson(path);
+  if (isPermanent) return `Waiting for a later checkpoint. ${path}: ${cause}.`;
   if (!body?.data) return describeFailure(path, cause);
   client.offerNextCommittee(JSON.stringify(body.data));
   client.processFinalityUpdate(update, MAX_SLOT);
@@ -185,6 +198,9 @@ async function followHead(root) {
     const [head, finalized] = [client.getOptimisticHeader(), client.getFinalizedHeader()];
     showText("head", `Slot ${head.slot}, root ${head.root}`);
     showText("finalized", `Slot ${finalized.slot}, root ${finalized.root}`);
+    const lag = head.slot - finalized.slot;
+    const warning = `Finality is ${lag} slots behind the head. Later blocks can still be replaced.`;
+    showText("finality", lag > MAX_FINALITY_LAG_SLOTS ? warning : "");
     showText("problem", periodProblem || updateProblem);
     await sleep(slotMs);
   }
@@ -206,5 +222,9 @@ async function showRecord(slot, root) {
 for (const input of document.querySelectorAll("input")) input.value = options.get(input.name) ?? "";
 const [root, slot] = [options.get("root"), options.get("slot")];
 await loadModule();
-if (root) followHead(root).catch((error) => showText("problem", `Stopped. ${error}`));
-if (root && slot) showRecord(slot, root).catch((error) => showText("record", `Rejected. ${error}`));
+if (root && !(URL.canParse(apiUrl) && /^https?:/i.test(apiUrl))) {
+  showText("problem", `Stopped. The node API "${apiOption}" is not an http or https URL.`);
+} else if (root) {
+  followHead(root).catch((error) => showText("problem", `Stopped. ${error}`));
+  if (slot) showRecord(slot, root).catch((error) => showText("record", `Rejected. ${error}`));
+}

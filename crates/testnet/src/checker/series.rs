@@ -46,7 +46,12 @@ pub(super) fn measure_series(
         });
         let (shares, busy_percents) =
             (Distribution::new(shares.collect()), Distribution::new(busy_percents));
+        let started_nodes = run.plan.processes.iter().filter(|process| {
+            let start_times_us = &timeline.processes[process.index].start_times_us;
+            process.is_honest_node() && start_times_us.first().is_some_and(|it| *it <= time_us)
+        });
         for (name, value) in [
+            ("started_node_count", started_nodes.count() as f64),
             ("synced_node_count", heads.len() as f64),
             ("distinct_head_count", heads.iter().collect::<HashSet<_>>().len() as f64),
             ("finalized_epoch_min", epochs.min),

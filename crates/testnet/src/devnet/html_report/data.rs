@@ -97,9 +97,11 @@ impl ReportData {
         self.series.get(name).into_iter().flatten().map(get_number)
     }
 
-    /// Returns the most nodes that were caught up at one time.
+    /// Returns the nodes that were started. An earlier report has only those that were caught up.
     pub fn count_nodes(&self) -> f64 {
-        self.iter_series("synced_node_count").fold(0.0, f64::max)
+        self.iter_series("started_node_count")
+            .chain(self.iter_series("synced_node_count"))
+            .fold(0.0, f64::max)
     }
 
     pub fn count_slots(&self) -> usize {
@@ -174,7 +176,7 @@ impl ReportData {
                 "nodes",
                 "Synced nodes",
                 "nodes",
-                &[("synced_node_count", "running nodes that report a head")],
+                &[("synced_node_count", "report a head"), ("started_node_count", "have started")],
             ),
             plot("backfill", "Backfill", "% verified", &backfill),
             Plot { has_y_offset: true, ..plot("finality", "Finalized epoch", "epoch", &epochs) },

@@ -213,7 +213,8 @@ mod tests {
             violations: vec![Violation { promise: Promise::P4, description }],
             figures: [("block_to_head_ms".into(), Distribution::new(vec![1.0, latency_ms]))].into(),
             series: [
-                ("synced_node_count", vec![1.0, node_count, 1.0]),
+                ("synced_node_count", vec![1.0; 3]),
+                ("started_node_count", vec![1.0, node_count, node_count]),
                 ("block_to_head_p99_ms", vec![1.0, f64::INFINITY, latency_ms]),
                 ("joiner_verified_percent_max", vec![f64::INFINITY; 3]),
             ]
@@ -228,6 +229,13 @@ mod tests {
         let page = render_page(&create_report(4.0, f64::INFINITY)).unwrap();
         assert!(page.contains("banned for &lt;script&gt;") && page.contains(">∞</td>"));
         assert!(page.contains(r#"a&lt;b</h1><span class="badge failed">failed<"#));
+        assert!(page.contains("4 nodes, 3 slots"));
+        // The dark theme selects the colors of the plots by their values.
+        for attribute in [r##"fill="#FFFFFF""##, r##"fill="#000000""##, r##"stroke="#E4E8EE""##] {
+            assert!(
+                page.contains(&format!("[{attribute}]")) && page.contains(&format!(" {attribute}"))
+            );
+        }
         assert_eq!(page.matches(r#"<figure class="desktop">"#).count(), 2);
     }
 
