@@ -190,7 +190,7 @@ impl Backfill {
             now,
         ) {
             Ok(()) => {
-                item.inspect(|item| self.meter.record_response(item.kind, byte_count, now));
+                item.inspect(|item| self.meter.record_response(*item, byte_count, now));
                 metrics::counter!("cassowary_history_downloaded_bytes_total")
                     .increment(byte_count as u64);
             }
@@ -212,7 +212,8 @@ impl Backfill {
             return self.items.handle_verified(id, false, now);
         };
         let (kind, element_count) = item.count_elements();
-        self.meter.record_elements(kind, element_count);
+        let index = request.query.get_item().map_or(0, |item| item.index);
+        self.meter.record_elements(Item { kind, index }, element_count);
         match (&mut self.link, item) {
             (Some(link), VerifiedItem::Chunk(chunk)) => {
                 link.records = Some(chunk.get_records().clone().into());
@@ -420,10 +421,10 @@ impl Backfill {
         self.items.set_missing(urgent, &deferred, now);
         self.missing = missing;
         self.meter.unverified_payload_slot_count = coverage.count_unverified_payload_slots();
-        if let Some(index) = self.missing.urgent[ItemKind::Payloads].get_end().checked_sub(1)
-            && self.meter.needs_payload_samples()
+        if let Some(item) =
+            self.meter.estimate_payload_sizes(&self.missing.urgent[ItemKind::Payloads])
         {
-            self.items.prioritize(Item { kind: ItemKind::Payloads, index });
+            self.items.prioritize(item);
         }
         self.update_claims(now);
     }
