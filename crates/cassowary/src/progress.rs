@@ -1,6 +1,6 @@
-//! The progress of a command's long loop, on standard error.
+//! The progress of a command's long loop, in the log.
 
-use std::io::{Read, Write};
+use std::io::Read;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Threads may share it. Work that ends within `REPORT_INTERVAL` prints nothing.
 pub struct Progress {
-    label: &'static str,
+    label: String,
     total_count: usize,
     start_time: Instant,
     /// The finished items, and the time of the last report.
@@ -17,9 +17,15 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(label: &'static str, total_count: usize) -> Self {
+    pub fn new(label: impl Into<String>, total_count: usize) -> Self {
         let start_time = Instant::now();
-        Self { label, total_count, start_time, state: Mutex::new((0, start_time)) }
+        Self { label: label.into(), total_count, start_time, state: Mutex::new((0, start_time)) }
+    }
+
+    /// Returns a callback for a library that counts the finished and the total items itself.
+    pub fn create_callback(label: impl Into<String>) -> impl Fn(usize, usize) + Sync {
+        let progress = Self::new(label, 0);
+        move |count, total_count| progress.update_count(|_| count, total_count)
     }
 
     /// Counts one finished item, and returns its `result`.
@@ -29,15 +35,17 @@ impl Progress {
     }
 
     fn count_items(&self, new_count: usize) {
+        self.update_count(|count| count + new_count, self.total_count);
+    }
+
+    fn update_count(&self, update: impl FnOnce(usize) -> usize, total_count: usize) {
         let (count, report_time) = &mut *self.state.lock();
-        *count += new_count;
+        *count = update(*count);
         if report_time.elapsed() >= REPORT_INTERVAL {
             *report_time = Instant::now();
-            let Self { label, total_count, start_time, .. } = self;
-            let seconds_per_item = start_time.elapsed().as_secs_f64() / *count as f64;
+            let seconds_per_item = self.start_time.elapsed().as_secs_f64() / *count as f64;
             let seconds = seconds_per_item * total_count.saturating_sub(*count) as f64;
-            let mut output = std::io::stderr();
-            _ = writeln!(output, "{label}: {count} of {total_count}, about {seconds:.0} s left");
+            tracing::info!("{}: {count} of {total_count}, about {seconds:.0} s left", self.label);
         }
     }
 }

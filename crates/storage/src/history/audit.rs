@@ -1,7 +1,7 @@
 //! Checks all stored history against the stored anchor again, without a network.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cassowary_history::{
     HistoryAnchor, PayloadCommitments, PeriodRequest, VerifyError, encode_payload_response,
@@ -56,6 +56,14 @@ pub(super) fn open_offline(
 
 /// Passes every stored item through its verifier, and withdraws those that fail.
 pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
+    audit_history_with_progress(disk, |_, _| {})
+}
+
+/// Calls `report_progress` after each item, from any thread, with the finished and the total count.
+pub fn audit_history_with_progress(
+    disk: Arc<dyn Disk>,
+    report_progress: impl Fn(usize, usize) + Sync,
+) -> Result<AuditReport, StorageError> {
     let (mut store, anchor) = open_offline(disk)?;
     let reader = store.get_reader();
     let snapshot = reader.0.get_snapshot();
@@ -72,10 +80,20 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     };
     let parts = entries().flat_map(|(_, entry)| &entry.parts).filter(|part| part.has_records());
     let payload_slots = entries().flat_map(|(index, entry)| entry.payload_slots.iter_slots(index));
+    let (periods, parts) = (Vec::from_iter(periods), Vec::from_iter(parts));
+    let payload_slots = Vec::from_iter(payload_slots);
+    let (item_count, done_count) =
+        (periods.len() + parts.len() + payload_slots.len(), AtomicUsize::new(0));
+    let count_item = |result| {
+        report_progress(done_count.fetch_add(1, Ordering::Relaxed) + 1, item_count);
+        result
+    };
     let counts = [
-        check_items(periods, |(request, location)| auditor.check_period(request, location))?,
-        check_items(parts, |part| auditor.check_part(part))?,
-        check_items(payload_slots, |slot| auditor.check_payload(slot))?,
+        check_items(periods, |(request, location)| {
+            count_item(auditor.check_period(request, location))
+        })?,
+        check_items(parts, |part| count_item(auditor.check_part(part)))?,
+        check_items(payload_slots, |slot| count_item(auditor.check_payload(slot)))?,
     ];
     entries().try_for_each(|(index, _)| snapshot.read_chunk_roots(index).map(drop))?;
     store.commit()?;
@@ -92,10 +110,10 @@ pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
 
 /// Checks `items` on all cores. Returns how many are valid, and how many the anchor cannot check.
 fn check_items<Item: Send>(
-    items: impl Iterator<Item = Item>,
+    items: Vec<Item>,
     check_item: impl Fn(Item) -> Result<bool, HistoryError> + Sync,
 ) -> Result<(u64, u64), StorageError> {
-    let counts = Vec::from_iter(items).into_par_iter().map(|item| {
+    let counts = items.into_par_iter().map(|item| {
         let is_checked = accept_unavailable(check_item(item))?;
         Ok((u64::from(is_checked == Some(true)), u64::from(is_checked == Some(false))))
     });

@@ -32,7 +32,7 @@ mod store;
 mod tests;
 mod transfer;
 
-pub use audit::{AuditReport, audit_history};
+pub use audit::{AuditReport, audit_history, audit_history_with_progress};
 pub use coverage::HistoryCoverage;
 pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;

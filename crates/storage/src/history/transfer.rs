@@ -16,6 +16,7 @@ use rayon::prelude::*;
 
 use super::audit::open_offline;
 use super::period_file::{IndexEntry, ItemId, ItemKind, PeriodFileError, PeriodFileHeader};
+use super::share_policy::Disposition;
 use super::{HistoryCoverage, HistoryError, HistoryReader, HistoryStore, accept_unavailable};
 use crate::{Disk, StorageError};
 
@@ -52,6 +53,8 @@ impl PeriodFileHeader {
 #[derive(Debug, Default)]
 pub struct ImportReport {
     pub added: ItemCounts,
+    /// The items of the file that an explicit retention deletes when the node next runs with it.
+    pub expired: ItemCounts,
     /// Payloads whose inclusion the node has no record of.
     pub skipped_payload_count: u64,
     /// Of the items that are damaged, truncated or rejected. The others are imported.
@@ -92,6 +95,19 @@ impl OfflineHistory {
             }
             ItemKind::Payload => coverage.has_payload(slot),
         }
+    }
+
+    fn is_expired(&self, coverage: &HistoryCoverage, ItemId { kind, slot }: ItemId) -> bool {
+        let (mut policy, anchor_slot) = (coverage.shares, self.anchor.get_slot());
+        policy.is_awaiting_update = false;
+        let disposition = match kind {
+            ItemKind::Blocks => policy.classify_blocks(slot / SLOTS_PER_CHUNK, anchor_slot),
+            ItemKind::Payload => {
+                policy.classify_payloads(slot..slot + 1, policy.payload_retention, anchor_slot)
+            }
+            ItemKind::Period | ItemKind::Records => Disposition::Kept,
+        };
+        disposition == Disposition::Expired
     }
 
     fn list_stored_items(&self, period: Period) -> Vec<ItemId> {
@@ -264,6 +280,9 @@ impl OfflineHistory {
                 batch_bytes = 0;
             }
         }
+        let coverage = self.reader.get_coverage();
+        let expired_items = items.iter().filter(|(entry, _)| self.is_expired(&coverage, entry.id));
+        expired_items.for_each(|(entry, _)| report.expired.add_item(entry));
         let truncated_id = items.get(intact_count).map(|(entry, _)| entry.id.to_string());
         report.errors.extend(truncated_id.map(PeriodFileError::Truncated));
         Ok(report)

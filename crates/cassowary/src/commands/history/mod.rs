@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use cassowary_storage::{
-    Disk, HISTORY_DIRECTORY, OfflineHistory, OsDisk, StorageError, audit_history,
+    Disk, HISTORY_DIRECTORY, OfflineHistory, OsDisk, StorageError, audit_history_with_progress,
 };
 use cassowary_types::{Period, TreeHash};
 
 use crate::directory_owner::enter_as_owner;
+use crate::progress::Progress;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -80,7 +81,9 @@ fn open_directory<T>(
 }
 
 fn verify_history(data_directory: &Path) -> anyhow::Result<()> {
-    let report = open_directory(data_directory, "verify", audit_history)?;
+    let report = open_directory(data_directory, "verify", |disk| {
+        audit_history_with_progress(disk, Progress::create_callback("items verified"))
+    })?;
     let anchor = report.coverage.get_anchor_header().unwrap_or_default();
     println!("anchor: block {} at slot {}", anchor.tree_hash_root(), anchor.slot);
     println!(

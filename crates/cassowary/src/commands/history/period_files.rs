@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io::{BufReader, BufWriter, ErrorKind, Write};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use cassowary_storage::{
@@ -16,19 +15,13 @@ use cassowary_types::Period;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use rustix::fs::{FlockOperation, flock};
 
+use crate::progress::Progress;
+
 const CHUNKS_PER_PERIOD: u64 = SLOTS_PER_PERIOD / SLOTS_PER_CHUNK;
 const EXTENSION: &str = "history";
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns a function that logs how many of a period's items are done, at most once in `PROGRESS_INTERVAL`.
-fn create_progress_logger(period: Period) -> impl FnMut(usize, usize) {
-    let mut log_time = Instant::now();
-    move |done_count, item_count| {
-        if log_time.elapsed() >= PROGRESS_INTERVAL {
-            log_time = Instant::now();
-            tracing::info!("period {period}: {done_count} of {item_count} items");
-        }
-    }
+fn create_progress_logger(period: Period) -> impl Fn(usize, usize) {
+    Progress::create_callback(format!("items of period {period}"))
 }
 
 fn format_megabytes(counts: ItemCounts) -> String {
@@ -178,6 +171,13 @@ pub fn import_files(history: &mut OfflineHistory, inputs: &[PathBuf]) -> anyhow:
                         counts.payload_count,
                         format_megabytes(counts)
                     )?;
+                    let ItemCounts { block_chunk_count, payload_count, .. } = report.expired;
+                    if block_chunk_count + payload_count > 0 {
+                        tracing::warn!(
+                            "period {period}: the node's explicit retention deletes the blocks of {block_chunk_count} chunks and \
+                             {payload_count} payloads; to keep them, start it with --block-retention all --payload-retention all"
+                        );
+                    }
                     if report.skipped_payload_count > 0 {
                         tracing::warn!(
                             "period {period}: skipped {} payloads whose records the node lacks; import them again once \

@@ -13,7 +13,7 @@ const END_SEGMENT: Segment = get_segment(LAST_SLOT);
 /// The blocks of these segments are older than the served checkpoints of `create_update`, and their snapshot.
 const OLD_SEGMENTS: Range<Segment> = 0..112;
 
-fn create_update(share: &str) -> ShareUpdate {
+pub(super) fn create_update(share: &str) -> ShareUpdate {
     ShareUpdate {
         default_share: share.parse().unwrap(),
         staking_node: None,

@@ -69,6 +69,30 @@ fn import_restores_every_block_and_payload_and_a_rerun_adds_nothing() {
 }
 
 #[test]
+fn import_counts_what_an_explicit_retention_will_delete() {
+    for (share, retention, is_expired) in
+        [("0", "0", true), ("0", "auto", false), ("1", "0", false)]
+    {
+        let (disk, retention) = (Arc::<MemoryDisk>::default(), retention.parse().ok());
+        let options = crate::RetentionOptions {
+            share: share.parse().ok(),
+            block_retention: retention,
+            payload_retention: retention,
+        };
+        options.apply(&*disk, CHAIN.builder.get_config().genesis_block_root, 1).unwrap();
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
+        store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
+        store.update_share(super::shares::create_update("0")).unwrap();
+        drop(store);
+        let report = import(&disk, &FILES[0]).unwrap();
+        let counts = PeriodFileHeader::read(&mut &FILES[0][..]).unwrap().count_items();
+        assert!(counts.payload_count > 0 && report.added.block_chunk_count == 32, "{report:?}");
+        let expected = if is_expired { (32, counts.payload_count) } else { (0, 0) };
+        assert_eq!((report.expired.block_chunk_count, report.expired.payload_count), expected);
+    }
+}
+
+#[test]
 fn import_continues_after_a_power_loss_at_any_write() {
     for write_count in (0..).map(|exponent| 1 << exponent) {
         let disk = create_empty_directory(&CHAIN, 16_383);
