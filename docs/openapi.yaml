@@ -548,9 +548,12 @@ components:
               type: object
               required:
                 [missing_chunk_count, missing_period_count, missing_payload_count, downloaded_bytes, has_source,
-                 bytes_per_second, remaining_seconds]
+                 bytes_per_second, remaining_seconds, missing_block_chunk_count]
               properties:
                 missing_chunk_count: { $ref: "#/components/schemas/Uint64" }
+                missing_block_chunk_count:
+                  description: The chunks whose records are stored, and whose recent blocks or share are not.
+                  $ref: "#/components/schemas/Uint64"
                 missing_period_count: { $ref: "#/components/schemas/Uint64" }
                 missing_payload_count:
                   description: Counts only the payloads of verified slots.

@@ -1,7 +1,7 @@
 //! The life of one connection.
 //!
 //! hyper's buffers take 12 KiB, so it has a connection only from a request's first byte until the
-//! response is flushed. An idle connection or an event stream holds little more than its socket.
+//! response is flushed. An idle connection, an event stream or a download holds little more than its socket.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -32,15 +32,17 @@ use tokio::task::coop::has_budget_remaining;
 use tokio::time::sleep;
 
 use crate::cors::copy_cors_headers;
+use crate::envelope_stream::Download;
 use crate::error::{ApiError, ApiResult};
 use crate::idle::IdleConnections;
 use crate::limits::{
-    MAX_REQUEST_HEAD_BYTES, REQUEST_HEAD_TIMEOUT, SMALL_BODY_BYTES, UNADMITTED_INPUT_BYTES,
+    MAX_PIPELINED_BYTES, MAX_REQUEST_HEAD_BYTES, REQUEST_HEAD_TIMEOUT, SMALL_BODY_BYTES,
+    UNADMITTED_INPUT_BYTES,
 };
 use crate::memory::{Account, Admission, MemoryBudget, attach_guard};
 use crate::request_body::RequestBody;
 use crate::socket::Socket;
-use crate::subscribers::ClientAddress;
+use crate::streams::ClientAddress;
 
 /// What happens to a connection once hyper has flushed its response.
 enum Continuation {
@@ -49,6 +51,11 @@ enum Continuation {
     StreamBody {
         body: Body,
         is_chunked: bool,
+    },
+    /// The same for a response with a `Content-Length`.
+    Download {
+        download: Box<Download>,
+        is_persistent: bool,
     },
 }
 
@@ -78,8 +85,10 @@ pub(crate) async fn serve_connection(
 ) -> io::Result<()> {
     let mut socket = Socket::new(stream);
     loop {
-        socket.unparsed_bytes =
-            wait_for_request(&mut socket.stream, &context.idle_connections).await?;
+        if socket.unparsed_bytes.is_empty() {
+            socket.unparsed_bytes =
+                wait_for_request(&mut socket.stream, &context.idle_connections).await?;
+        }
         if socket.unparsed_bytes.is_empty() {
             return Ok(());
         }
@@ -88,7 +97,17 @@ pub(crate) async fn serve_connection(
         let admission = admission.map_err(io::Error::other)?;
         socket = match Box::pin(serve_admitted(socket, address, admission, context)).await? {
             Some((socket, Continuation::AwaitRequest)) => socket,
-            Some((socket, Continuation::StreamBody { body, is_chunked })) => {
+            Some((mut socket, Continuation::Download { download, is_persistent })) => {
+                let _registration = context.idle_connections.register_stream();
+                let pipelined_bytes = Some(std::mem::take(&mut socket.unparsed_bytes))
+                    .filter(|bytes| is_persistent && bytes.len() <= MAX_PIPELINED_BYTES);
+                socket.stream = Box::pin(download.send(socket.stream)).await?;
+                let Some(bytes) = pipelined_bytes else { return Ok(()) };
+                socket.unparsed_bytes = bytes;
+                socket
+            }
+            Some((mut socket, Continuation::StreamBody { body, is_chunked })) => {
+                socket.unparsed_bytes = Bytes::new();
                 let _registration = context.idle_connections.register_stream();
                 return Box::pin(stream_body(socket, body, is_chunked)).await;
             }
@@ -141,7 +160,7 @@ async fn serve_admitted(
                     socket = next_socket;
                 }
                 Some((mut socket, next)) => {
-                    (socket.account, socket.unparsed_bytes) = Default::default();
+                    socket.account = None;
                     return Ok(Some((socket, next)));
                 }
                 None => return Ok(None),
@@ -205,11 +224,26 @@ async fn answer_request(
 ) -> Result<Response, Infallible> {
     account.renew_deadline();
     request.extensions_mut().insert(Arc::clone(&account));
-    let is_plain = request.body().is_end_stream() && request.method() == Method::GET;
+    let is_get = request.method() == Method::GET;
+    let is_plain = is_get && request.body().is_end_stream();
+    let options = request.headers().get_all(CONNECTION).iter().filter_map(|it| it.to_str().ok());
+    let is_last =
+        options.flat_map(|it| it.split(',')).any(|it| it.trim().eq_ignore_ascii_case("close"));
     let is_http_11 = request.version() == Version::HTTP_11;
     let is_consumed = Arc::new(AtomicBool::new(request.body().is_end_stream()));
     let request = request.map(|body| RequestBody { body, is_consumed: Arc::clone(&is_consumed) });
     let mut response = TowerToHyperService::new(context.router.clone()).call(request).await?;
+    let create_placeholder = || Body::from_stream(futures::stream::pending::<io::Result<Bytes>>());
+    if let Some(download) = Download::take_from(&mut response).filter(|_| is_get) {
+        let is_persistent =
+            is_plain && is_http_11 && !is_last && context.idle_connections.allows_keep_alive();
+        if !is_persistent {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        *continuation.lock() =
+            Some(Continuation::Download { download: download.into(), is_persistent });
+        return Ok(response.map(|_| create_placeholder()));
+    }
     match response.body().size_hint().exact() {
         Some(byte_count) if byte_count as usize > SMALL_BODY_BYTES => {
             let result = charge_response(response, byte_count as usize, &account).await;
@@ -217,8 +251,7 @@ async fn answer_request(
         }
         None if is_plain && !response.headers().contains_key(CONTENT_LENGTH) => {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            let placeholder = Body::from_stream(futures::stream::pending::<io::Result<Bytes>>());
-            let body = std::mem::replace(response.body_mut(), placeholder);
+            let body = std::mem::replace(response.body_mut(), create_placeholder());
             *continuation.lock() = Some(Continuation::StreamBody { body, is_chunked: is_http_11 });
             return Ok(response);
         }

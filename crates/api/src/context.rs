@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::limits::MAX_FORK_CHOICE_BLOCK_COUNT;
 use crate::schema::BidParent;
-use crate::{AllowedOrigin, QueuedEvent};
+use crate::{AllowedOrigin, QueuedEvent, SyncProgress};
 
 #[derive(Clone, Debug, Default)]
 pub struct ChainStatus {
@@ -33,6 +33,7 @@ pub struct ChainStatus {
     pub stored_finalized: Option<Checkpoint>,
     /// `Waiting` exactly if `snapshot` is `None`.
     pub readiness: Readiness,
+    pub sync_progress: SyncProgress,
     pub signing: SigningStatus,
     /// The keys of the node, or of its signer.
     pub key_list: Arc<KeyList>,

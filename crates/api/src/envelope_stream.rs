@@ -1,8 +1,10 @@
-//! Sends a large envelope from its file, one piece at a time. A response that held the whole of it
-//! would keep the request memory from others for as long as its client reads.
+//! Sends a large envelope one piece at a time.
+//!
+//! A stored one holds no piece while its client's socket is full: a read task writes what the socket takes, and the
+//! next one reads the interrupted piece again. Slow clients thus keep no memory from others.
 
+use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::header::CONTENT_LENGTH;
@@ -10,20 +12,27 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cassowary_storage::{PAYLOAD_PIECE_BYTES, PayloadReader};
 use cassowary_types::{Decode, ENVELOPE_PREFIX_BYTES, SignedExecutionPayloadEnvelope};
+use futures::future::{AbortRegistration, Abortable};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
 
 use crate::block_reader::{BlockLocation, BlockReader};
-use crate::download_queues::DownloadQueues;
 use crate::encoding::{Annotated, Encoded, serialize_json};
 use crate::error::{ApiError, ApiResult};
-use crate::limits::TRANSFER_GRACE_PERIOD;
-use crate::memory::{Account, Charge, attach_guard};
+use crate::limits::{MIN_WRITE_PROGRESS_BYTES, WRITE_TIMEOUT};
+use crate::memory::{Account, attach_guard};
 use crate::negotiation::Format;
 use crate::schema::BLOCK_VERSION;
 use crate::server::Server;
+use crate::socket::report_write_timeout;
+use crate::streams::{ClientAddress, StreamPermit};
 
-const CHARGE_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds the time for which a fast client keeps a read task.
+const MAX_TASK_PIECE_COUNT: usize = 16;
+/// hyper takes a piece before it has written all of the previous one, and hexadecimal digits need a copy.
+const JSON_BUFFER_FACTOR: usize = 5;
 const TRANSACTIONS_JSON_START: &str = r#""transactions":"0x"#;
 
 struct EnvelopeEncoder {
@@ -62,67 +71,106 @@ impl EnvelopeEncoder {
             _ => (&[][..], &piece[..]),
         };
         let end = if index + 1 == self.reader.get_piece_count() { &end[..] } else { &[] };
-        let text = serde_utils::hex::encode(transactions);
-        Ok([start, text.trim_start_matches("0x").as_bytes(), end].concat().into())
+        Ok([start, alloy_primitives::hex::encode(transactions).as_bytes(), end].concat().into())
+    }
+
+    fn build_empty_response(&self, format: Format) -> Response {
+        let encoded = Encoded { bytes: Bytes::new(), format, version: Some(BLOCK_VERSION) };
+        ([(CONTENT_LENGTH, self.get_content_length())], encoded).into_response()
     }
 }
 
-async fn wait_for_turn(
-    queues: &DownloadQueues,
-    account: &Account,
-    length: usize,
-) -> ApiResult<impl Send> {
-    // An eviction costs a waiting request nothing, but a running download all of its progress.
-    account.expire_deadline();
-    queues.reserve_start(length).await
+/// The body of a response, which the connection sends after hyper has sent the head.
+pub(crate) struct Download {
+    server: Arc<Server>,
+    encoder: EnvelopeEncoder,
+    admission: (StreamPermit, AbortRegistration),
 }
 
-fn count_buffer_bytes(format: Format) -> usize {
-    // hyper takes a piece before it has written all of the previous one, and JSON needs a copy.
-    PAYLOAD_PIECE_BYTES * if format == Format::Json { 5 } else { 2 }
+/// The extension that carries a `Download` to its connection. An extension must be `Clone`.
+#[derive(Clone)]
+struct DownloadExtension(Arc<Mutex<Option<Download>>>);
+
+struct Transfer {
+    encoder: EnvelopeEncoder,
+    stream: TcpStream,
+    /// The first unsent byte is at `offset` of this encoded piece.
+    piece_index: usize,
+    offset: usize,
+    sent_bytes: usize,
 }
 
-/// Waits for running downloads to end, or for stalled ones to become overdue.
-async fn charge_buffers(
-    account: &Arc<Account>,
-    format: Format,
-    length: usize,
-) -> ApiResult<Charge> {
-    let deadline = Instant::now() + 2 * TRANSFER_GRACE_PERIOD;
-    loop {
-        match account.charge_download(count_buffer_bytes(format), length).await {
-            Err(_) if Instant::now() < deadline => sleep(CHARGE_RETRY_INTERVAL).await,
-            result => return result,
+impl Transfer {
+    fn write_pieces(&mut self) -> io::Result<()> {
+        let end =
+            self.encoder.reader.get_piece_count().min(self.piece_index + MAX_TASK_PIECE_COUNT);
+        while self.piece_index < end {
+            let piece = self.encoder.encode_piece(self.piece_index).map_err(io::Error::other)?;
+            while self.offset < piece.len() {
+                let byte_count = match self.stream.try_write(&piece[self.offset..]) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
+                    result => result?,
+                };
+                self.offset += byte_count;
+                self.sent_bytes += byte_count;
+            }
+            (self.piece_index, self.offset) = (self.piece_index + 1, 0);
         }
+        Ok(())
+    }
+
+    async fn run(mut self, server: Arc<Server>) -> io::Result<TcpStream> {
+        let (mut deadline, mut required_bytes) = (Instant::now(), 0);
+        while self.piece_index < self.encoder.reader.get_piece_count() {
+            if self.sent_bytes >= required_bytes {
+                deadline = Instant::now() + WRITE_TIMEOUT;
+                required_bytes = self.sent_bytes + MIN_WRITE_PROGRESS_BYTES;
+            }
+            timeout_at(deadline, self.stream.writable())
+                .await
+                .map_err(|_| report_write_timeout())??;
+            let _permit = server.download_task_permits.acquire().await;
+            let write = move |_: &Server| Ok(self.write_pieces().map(|()| self));
+            self = Arc::clone(&server).run_read_task(write).await.map_err(io::Error::other)??;
+        }
+        Ok(self.stream)
     }
 }
 
-/// Checks the whole envelope first. If a piece cannot be read later, the connection closes before
-/// the `Content-Length`.
+impl Download {
+    pub fn take_from(response: &mut Response) -> Option<Self> {
+        response.extensions_mut().remove::<DownloadExtension>()?.0.lock().take()
+    }
+
+    /// After an error the connection closes before the `Content-Length`.
+    pub async fn send(self, stream: TcpStream) -> io::Result<TcpStream> {
+        let Self { server, encoder, admission: (_permit, eviction) } = self;
+        let transfer = Transfer { encoder, stream, piece_index: 0, offset: 0, sent_bytes: 0 };
+        Abortable::new(transfer.run(server), eviction).await.map_err(io::Error::other)?
+    }
+}
+
+/// Checks the whole envelope, and returns a response with a `Download`.
 pub(crate) async fn stream_envelope(
     server: Arc<Server>,
-    account: &Arc<Account>,
+    address: ClientAddress,
     location: BlockLocation,
     format: Format,
-    ssz_length: usize,
 ) -> ApiResult<Response> {
     let open_envelope = move |server: &Server| {
-        let file_permit = Arc::clone(&server.payload_file_permits).try_acquire_owned();
-        let file_permit = file_permit.map_err(|_| ApiError::Busy("open payload files"))?;
+        let admission = server.downloads.admit_stream(address)?;
         let (reader, is_finalized) = BlockReader::new(server).open_envelope(location)?;
         let json_parts = (format == Format::Json).then(|| encode_json_parts(&reader, is_finalized));
-        Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, file_permit))
+        Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, admission))
     };
-    let length = if format == Format::Json { 2 * ssz_length } else { ssz_length };
-    let start_permit = wait_for_turn(&server.download_starts, account, length).await?;
-    let buffer_charge = charge_buffers(account, format, length).await?;
-    let (encoder, file_permit) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
-    account.renew_deadline();
-    drop(start_permit);
-    Ok(build_response(server, encoder, format, (buffer_charge, file_permit)))
+    let (encoder, admission) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
+    let mut response = encoder.build_empty_response(format);
+    let download = Download { server, encoder, admission };
+    response.extensions_mut().insert(DownloadExtension(Arc::new(Some(download).into())));
+    Ok(response)
 }
 
-/// Sends the SSZ `envelope` of a finalized payload. The response holds all of it, so it cannot wait for a turn.
+/// Sends the SSZ `envelope` of a finalized payload. The response holds all of it.
 pub(crate) async fn stream_fetched_envelope(
     server: Arc<Server>,
     account: &Arc<Account>,
@@ -134,58 +182,17 @@ pub(crate) async fn stream_fetched_envelope(
         let bytes = attach_guard(envelope, charge);
         return Ok(Encoded { bytes, format, version: Some(BLOCK_VERSION) }.into_response());
     }
-    let buffer_bytes = count_buffer_bytes(format).min(5 * envelope.len());
-    let charge = account.charge_output(envelope.len() + buffer_bytes).await?;
+    let buffer_bytes = JSON_BUFFER_FACTOR * PAYLOAD_PIECE_BYTES.min(envelope.len());
+    let guard = Arc::new(account.charge_output(envelope.len() + buffer_bytes).await?);
     let reader = PayloadReader::from_bytes(envelope);
     let json_parts = Some(encode_json_parts(&reader, true)?);
-    Ok(build_response(server, EnvelopeEncoder { reader, json_parts }, format, charge))
-}
-
-/// Keeps `guard` until the last piece is sent.
-fn build_response(
-    server: Arc<Server>,
-    encoder: EnvelopeEncoder,
-    format: Format,
-    guard: impl Send + Sync + 'static,
-) -> Response {
-    let guard = Arc::new(guard);
-    let mut response =
-        Encoded { bytes: Bytes::new(), format, version: Some(BLOCK_VERSION) }.into_response();
-    response.headers_mut().insert(CONTENT_LENGTH, encoder.get_content_length().into());
-    let encoder = Arc::new(encoder);
+    let encoder = Arc::new(EnvelopeEncoder { reader, json_parts });
+    let mut response = encoder.build_empty_response(format);
     let pieces = stream::iter(0..encoder.reader.get_piece_count()).then(move |index| {
         let encoder = Arc::clone(&encoder);
         Arc::clone(&server).run_read_task(move |_| encoder.encode_piece(index))
     });
     *response.body_mut() =
         Body::from_stream(pieces.map_ok(move |piece| attach_guard(piece, Arc::clone(&guard))));
-    response
-}
-
-#[cfg(test)]
-mod tests {
-    use std::pin::pin;
-
-    use futures::poll;
-
-    use super::*;
-    use crate::limits::REQUEST_BYTES;
-    use crate::memory::MemoryBudget;
-
-    #[tokio::test(start_paused = true)]
-    async fn waiting_download_is_evicted_before_a_running_one() {
-        let (budget, queues) = (MemoryBudget::new(2 * REQUEST_BYTES), DownloadQueues::new());
-        let running = budget.admit_request().await.unwrap();
-        tokio::time::advance(2 * TRANSFER_GRACE_PERIOD).await;
-        running.account.record_transfer(PAYLOAD_PIECE_BYTES);
-        let waiting = budget.admit_request().await.unwrap();
-        let _turn = queues.reserve_start(1 << 20).await.unwrap();
-        let mut turn = pin!(wait_for_turn(&queues, &waiting.account, 1 << 20));
-        assert!(poll!(&mut turn).is_pending());
-        running.account.record_wait();
-        waiting.account.record_wait();
-
-        assert!(poll!(pin!(budget.admit_request())).is_pending());
-        assert_eq!([&running, &waiting].map(|it| it.eviction.handle().is_aborted()), [false, true]);
-    }
+    Ok(response)
 }

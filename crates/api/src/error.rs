@@ -12,6 +12,8 @@ use cassowary_storage::{HistoryError, StorageError};
 use crate::limits::MAX_VALIDATOR_ID_COUNT;
 use crate::schema::ErrorMessage;
 
+pub(crate) const ONLY_RECORD_CAUSE: &str = "it has only the slot's record";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum ApiError {
     #[error("{0}")]
@@ -82,9 +84,11 @@ impl ApiError {
     /// `subject` names what was read, such as `slot 7`.
     pub fn from_history(error: HistoryError, subject: std::fmt::Arguments) -> Self {
         match error {
-            HistoryError::NotYetVerified | HistoryError::NotHeld => {
-                Self::NotYetVerified(subject.to_string())
-            }
+            HistoryError::NotYetVerified => Self::NotYetVerified(subject.to_string()),
+            HistoryError::NotHeld => Self::NotHeld {
+                subject: format!("the data of {subject}"),
+                cause: ONLY_RECORD_CAUSE,
+            },
             HistoryError::UnverifiedProofSlot(slot) => {
                 Self::NotYetVerified(format!("slot {slot}, which the proof of {subject} needs,"))
             }

@@ -17,7 +17,7 @@ use crate::error::ApiResult;
 use crate::limits::{EVENT_KEEP_ALIVE_INTERVAL, MAX_EVENT_CHANNEL_COUNT, MAX_SUBSCRIBER_LAG};
 use crate::schema::EventTopic;
 use crate::server::Server;
-use crate::subscribers::{ClientAddress, Subscribers};
+use crate::streams::{ClientAddress, StreamLimit};
 
 const COMMENT: Bytes = Bytes::from_static(b":\n\n");
 
@@ -51,12 +51,15 @@ impl Frame {
 pub(crate) struct EventHub {
     /// One channel for each set of topics, so that an event wakes only its subscribers.
     senders: Mutex<BTreeMap<TopicMask, broadcast::Sender<Frame>>>,
-    subscribers: Subscribers,
+    subscribers: StreamLimit,
 }
 
 impl EventHub {
     pub fn new(max_subscriber_count: usize) -> Self {
-        Self { senders: Mutex::default(), subscribers: Subscribers::new(max_subscriber_count) }
+        Self {
+            senders: Mutex::default(),
+            subscribers: StreamLimit::new("subscribers", "event subscribers", max_subscriber_count),
+        }
     }
 
     /// Returns a response body. It never skips an event: it ends if the subscriber lags or is evicted,

@@ -7,7 +7,6 @@ pub mod client;
 mod connection;
 mod context;
 mod cors;
-mod download_queues;
 mod encoding;
 mod envelope_stream;
 mod error;
@@ -30,7 +29,8 @@ pub mod schema;
 mod server;
 mod socket;
 mod status;
-mod subscribers;
+mod streams;
+mod sync_progress;
 mod tasks;
 mod upload;
 
@@ -41,6 +41,7 @@ pub use event_queue::{EventSender, QueuedEvent, create_event_queue};
 pub use monitor::render_duplicate_metrics;
 pub use server::serve;
 pub use status::StatusReader;
+pub use sync_progress::SyncProgress;
 
 /// The response header with the SHA-256 hash of a checkpoint's anchor file.
 pub const CHECKSUM_HEADER: &str = "cassowary-checksum";

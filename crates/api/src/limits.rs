@@ -38,10 +38,12 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(15);
 pub const MIN_WRITE_PROGRESS_BYTES: usize = 16 * 1024;
 pub const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// All memory that clients can make the server hold. The next five constants divide it.
+/// All memory that clients can make the server hold. The next six constants divide it.
 pub const MAX_API_BYTES: usize = 88 * MIB;
 /// The task and socket of an idle connection or an event stream.
 pub const CONNECTION_BYTES: usize = 2 * 1024;
+/// What a download adds: its checksums, the JSON around its transactions, and pipelined requests.
+pub const DOWNLOAD_BYTES: usize = 3 * 1024;
 pub const MAX_RECORD_CACHE_BYTES: usize = 6 * MIB;
 /// `MAX_EVENT_CHANNEL_COUNT` channels, and the `MAX_SUBSCRIBER_LAG` events that they share.
 pub const MAX_EVENT_BYTES: usize = 4 * MIB;
@@ -50,6 +52,7 @@ pub const READ_TASK_BYTES: usize = 3 * MIB;
 /// What requests in progress share: their buffers, bodies, responses and larger working memory.
 pub const MAX_REQUEST_MEMORY_BYTES: usize = MAX_API_BYTES
     - MAX_CONNECTION_COUNT * CONNECTION_BYTES
+    - MAX_DOWNLOAD_COUNT * DOWNLOAD_BYTES
     - MAX_RECORD_CACHE_BYTES
     - MAX_EVENT_BYTES
     - MAX_BLOCKING_TASK_COUNT * READ_TASK_BYTES;
@@ -66,13 +69,11 @@ pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
 /// A large response evicts only a download that is slower. Honest readers restart from the first byte,
 /// so under the rate above they would evict each other, and none would finish.
 pub const MIN_DOWNLOAD_BYTES_PER_S: u64 = 64 * 1024;
-/// Streamed downloads of one size class that may always run at once. More would only divide the
-/// node's uplink, until none is fast enough to finish.
-pub const MIN_CLASS_DOWNLOAD_COUNT: usize = 16;
-/// Of all size classes. Each holds `REQUEST_BYTES`, so more would evict the running downloads.
-pub const MAX_WAITING_DOWNLOAD_COUNT: usize = 256;
-/// The part of them that a size class leaves to others once it has a quarter.
-pub const RESERVED_WAITING_DOWNLOAD_COUNT: usize = 32;
+/// Stored envelopes that are sent at one time. An uplink of 10 Mbit/s still gives each the rate that `WRITE_TIMEOUT` requires.
+pub const MAX_DOWNLOAD_COUNT: usize = 512;
+const _: () = assert!(MAX_DOWNLOAD_COUNT <= RESERVED_DESCRIPTOR_COUNT / 4);
+/// The requests after a download that its connection keeps. With more, it closes after the download.
+pub const MAX_PIPELINED_BYTES: usize = 1024;
 /// How far a client may fall behind either rate, and how long an idle connection is safe from eviction.
 pub const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// What is read of a request before its admission. It covers the whole of a typical one.

@@ -20,8 +20,8 @@ use tokio::time::Instant;
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{
     GUARANTEED_REQUEST_MEMORY_BYTES, MAX_PENDING_ADMISSION_COUNT, MEDIUM_BODY_BYTES,
-    MIN_CLASS_DOWNLOAD_COUNT, MIN_DOWNLOAD_BYTES_PER_S, MIN_TRANSFER_BYTES_PER_S, REQUEST_BYTES,
-    RESERVED_REQUEST_BYTES, TRANSFER_GRACE_PERIOD,
+    MIN_DOWNLOAD_BYTES_PER_S, MIN_TRANSFER_BYTES_PER_S, REQUEST_BYTES, RESERVED_REQUEST_BYTES,
+    TRANSFER_GRACE_PERIOD,
 };
 
 const EXHAUSTED: ApiError = ApiError::Busy("request memory");
@@ -47,8 +47,6 @@ struct Ledger {
 struct Balance {
     account: Arc<Account>,
     byte_count: usize,
-    /// The binary logarithm of the length of the account's streamed download.
-    size_class: Option<u32>,
 }
 
 /// Which connections a charge may evict.
@@ -76,7 +74,6 @@ pub(crate) struct Account {
 pub(crate) struct Charge {
     account: Arc<Account>,
     byte_count: usize,
-    is_stream: bool,
     permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -148,27 +145,6 @@ impl Ledger {
         limit - byte_count
     }
 
-    /// Returns a bit for each size class in which a streamed download still makes progress. Many
-    /// share the node's uplink, so the low rate of one is no reason to evict it.
-    fn find_active_classes(&self, time_us: u64) -> u64 {
-        let min_deadline_us = time_us.saturating_sub(TRANSFER_GRACE_PERIOD.as_micros() as u64);
-        let balances = self.balances.values();
-        let active = balances.filter(|it| it.account.get_download_deadline_us() > min_deadline_us);
-        active.filter_map(|it| it.size_class).fold(0, |bits, class| bits | 1 << class)
-    }
-
-    /// Fails if `size_class` has `max_count` downloads, unless all have stalled. Then it evicts one.
-    fn admit_stream(&mut self, size_class: u32, max_count: usize, time_us: u64) -> ApiResult<()> {
-        let is_member = |balance: &Balance| balance.size_class == Some(size_class);
-        if self.balances.values().filter(|it| is_member(it)).count() < max_count {
-            Ok(())
-        } else if self.find_active_classes(time_us) & 1 << size_class == 0 {
-            self.evict_accounts(self.charged_bytes - 1, is_member)
-        } else {
-            Err(ApiError::Busy("downloads of this size"))
-        }
-    }
-
     /// Evicts the accounts that pass `is_evictable`, earliest deadline first, until at most
     /// `max_bytes` are charged. Evicts none if that is impossible.
     fn evict_accounts(
@@ -179,7 +155,7 @@ impl Ledger {
         let (mut remaining_bytes, mut victim_ids) = (self.charged_bytes, Vec::new());
         let candidates = self.balances.values().filter(|balance| is_evictable(balance));
         let mut candidates: BinaryHeap<_> = candidates
-            .map(|Balance { account, byte_count, .. }| {
+            .map(|Balance { account, byte_count }| {
                 let is_starting = !account.has_waited.load(Ordering::Relaxed);
                 Reverse((is_starting, account.get_deadline_us(), account.id, *byte_count))
             })
@@ -201,46 +177,25 @@ impl Ledger {
 impl Account {
     /// Charges for what the client has sent, or for the work on it.
     pub async fn charge_input(self: &Arc<Self>, byte_count: usize) -> ApiResult<Charge> {
-        self.charge(byte_count, Eviction::Any, None).await
+        self.charge(byte_count, Eviction::Any).await
     }
 
     /// Charges for a response or for the work on it, and renews the deadline.
     pub async fn charge_output(self: &Arc<Self>, byte_count: usize) -> ApiResult<Charge> {
         self.renew_deadline();
         let is_large = byte_count > MEDIUM_BODY_BYTES;
-        self.charge(byte_count, if is_large { Eviction::Overdue } else { Eviction::Any }, None)
-            .await
+        self.charge(byte_count, if is_large { Eviction::Overdue } else { Eviction::Any }).await
     }
 
-    /// Charges for a response of about `length` bytes that is sent in pieces, and renews the deadline.
-    pub async fn charge_download(
-        self: &Arc<Self>,
-        byte_count: usize,
-        length: usize,
-    ) -> ApiResult<Charge> {
-        self.renew_deadline();
-        self.charge(byte_count, Eviction::Overdue, length.checked_ilog2()).await
-    }
-
-    async fn charge(
-        self: &Arc<Self>,
-        byte_count: usize,
-        eviction: Eviction,
-        size_class: Option<u32>,
-    ) -> ApiResult<Charge> {
-        let mut charge = self.record_charge(byte_count, eviction, size_class)?;
+    async fn charge(self: &Arc<Self>, byte_count: usize, eviction: Eviction) -> ApiResult<Charge> {
+        let mut charge = self.record_charge(byte_count, eviction)?;
         // Waits only for evicted connections to close.
         let permit = Arc::clone(&self.budget.free_bytes).acquire_many_owned(byte_count as u32);
         charge.permit = Some(permit.await.map_err(|_| EXHAUSTED)?);
         Ok(charge)
     }
 
-    fn record_charge(
-        self: &Arc<Self>,
-        byte_count: usize,
-        eviction: Eviction,
-        size_class: Option<u32>,
-    ) -> ApiResult<Charge> {
+    fn record_charge(self: &Arc<Self>, byte_count: usize, eviction: Eviction) -> ApiResult<Charge> {
         let reserved_bytes = if eviction == Eviction::Any { 0 } else { RESERVED_REQUEST_BYTES };
         let max_bytes = self.budget.capacity.checked_sub(reserved_bytes + byte_count);
         let max_bytes = max_bytes.ok_or(EXHAUSTED)?;
@@ -248,30 +203,19 @@ impl Account {
         if self.connection.is_aborted() {
             return Err(EXHAUSTED);
         }
-        if let Some(class) = size_class {
-            // As many as would fit in memory whole, if that is more.
-            let max_count = (max_bytes >> class).max(MIN_CLASS_DOWNLOAD_COUNT);
-            ledger.admit_stream(class, max_count, self.budget.get_time_us())?;
-        }
         let max_bytes = max_bytes.min(ledger.compute_shared_limit(self, byte_count));
         if ledger.charged_bytes > max_bytes {
             let time_us = self.budget.get_time_us();
-            let active_classes = ledger.find_active_classes(time_us);
-            ledger.evict_accounts(max_bytes, |Balance { account, size_class, .. }| {
-                let is_overdue = match size_class {
-                    Some(class) => active_classes & 1 << class == 0,
-                    None => account.get_download_deadline_us() <= time_us,
-                };
+            ledger.evict_accounts(max_bytes, |Balance { account, .. }| {
+                let is_overdue = account.get_download_deadline_us() <= time_us;
                 account.id != self.id && (eviction == Eviction::Any || is_overdue)
             })?;
         }
         ledger.charged_bytes += byte_count;
-        let create_balance = || Balance { account: Arc::clone(self), byte_count: 0, size_class };
+        let create_balance = || Balance { account: Arc::clone(self), byte_count: 0 };
         let balance = ledger.balances.entry(self.id).or_insert_with(create_balance);
         balance.byte_count += byte_count;
-        balance.size_class = size_class.or(balance.size_class);
-        let is_stream = size_class.is_some();
-        Ok(Charge { account: Arc::clone(self), byte_count, is_stream, permit: None })
+        Ok(Charge { account: Arc::clone(self), byte_count, permit: None })
     }
 
     pub fn record_wait(&self) {
@@ -283,11 +227,6 @@ impl Account {
         let deadline_us = self.budget.get_time_us() + TRANSFER_GRACE_PERIOD.as_micros() as u64;
         self.deadline_us.store(deadline_us, Ordering::Relaxed);
         self.download_deadline_us.store(deadline_us, Ordering::Relaxed);
-    }
-
-    /// Makes the request the first to be evicted, until the deadline is renewed.
-    pub fn expire_deadline(&self) {
-        self.deadline_us.store(0, Ordering::Relaxed);
     }
 
     /// Extends the deadline for `byte_count` bytes sent or received, to at most a grace period.
@@ -332,7 +271,6 @@ impl Drop for Charge {
         let ledger = &mut *self.account.budget.ledger.lock();
         // An evicted account has left the ledger.
         if let Some(balance) = ledger.balances.get_mut(&self.account.id) {
-            balance.size_class.take_if(|_| self.is_stream);
             balance.byte_count -= self.byte_count;
             ledger.charged_bytes -= self.byte_count;
             if balance.byte_count == 0 {
@@ -346,12 +284,10 @@ impl Drop for Charge {
 mod tests {
     use std::pin::pin;
 
-    use futures::{FutureExt, poll};
-    use tokio::task::unconstrained;
+    use futures::poll;
     use tokio::time::advance;
 
     use super::*;
-    use crate::limits::MAX_REQUEST_MEMORY_BYTES;
 
     const LARGE_BYTES: usize = 4 * MEDIUM_BODY_BYTES;
 
@@ -419,36 +355,6 @@ mod tests {
         }
     }
 
-    async fn start_stream(
-        budget: &Arc<MemoryBudget>,
-        length: usize,
-    ) -> Option<(Admission, Charge)> {
-        let admission = budget.admit_request().await.unwrap();
-        let charge = unconstrained(admission.account.charge_download(MEDIUM_BODY_BYTES, length));
-        let charge = charge.now_or_never()?.ok()?;
-        Some((admission, charge))
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn streams_that_share_the_uplink_are_evicted_only_once_all_stall() {
-        // The count limits the first length, and the memory the second.
-        for length in [10 << 20, 300_000] {
-            let (budget, mut streams) = (MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES), Vec::new());
-            while let Some(stream) = start_stream(&budget, length).await {
-                streams.push(stream);
-            }
-            let count_evicted = || streams.iter().filter(|it| is_evicted(&it.0)).count();
-            // 1 Mbit/s for all of them.
-            for (admission, _) in streams.iter().cycle().take(100) {
-                admission.account.record_transfer(32 * 1024);
-                advance(TRANSFER_GRACE_PERIOD / 4).await;
-                assert!(start_stream(&budget, length).await.is_none() && count_evicted() == 0);
-            }
-            advance(2 * TRANSFER_GRACE_PERIOD).await;
-            assert!(start_stream(&budget, length).await.is_some() && count_evicted() == 1);
-        }
-    }
-
     #[tokio::test(start_paused = true)]
     async fn request_that_is_evicted_before_its_admission_is_admitted_later() {
         let budget = MemoryBudget::new(2 * REQUEST_BYTES);
@@ -482,23 +388,5 @@ mod tests {
         drop(stalled);
         assert_eq!(budget.ledger.lock().charged_bytes, REQUEST_BYTES);
         assert_eq!(budget.get_used_bytes(), REQUEST_BYTES);
-    }
-
-    /// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-    mod known_issues {
-        use super::*;
-
-        /// Expected failure: `journal/bugs/F249-slow-downloads-block-others.md`.
-        #[tokio::test(start_paused = true)]
-        #[should_panic(expected = "16 slow downloads block another")]
-        async fn many_slow_downloads_leave_room_for_a_fast_one() {
-            let (budget, mut streams) = (MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES), Vec::new());
-            for count in 0..32 {
-                assert!(start_stream(&budget, 2 << 20).await.is_some());
-                let stream = start_stream(&budget, 10 << 20).await;
-                streams
-                    .push(stream.unwrap_or_else(|| panic!("{count} slow downloads block another")));
-            }
-        }
     }
 }

@@ -9,9 +9,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::ReadRequest;
 use crate::block_reader::BlockReader;
-use crate::error::{ApiError, ApiResult};
+use crate::error::{ApiError, ApiResult, ONLY_RECORD_CAUSE};
 use crate::server::Server;
-use crate::subscribers::ClientAddress;
+use crate::streams::ClientAddress;
 
 /// A read can need its slot's record, then the record of a later slot, and then a block.
 const MAX_FETCH_COUNT: usize = 3;
@@ -33,15 +33,21 @@ impl Server {
             Ok(Some(ReadOutcome::Fetched(data))) => Ok(Some(data)),
             Ok(Some(ReadOutcome::Local)) => Ok(None),
             Ok(Some(ReadOutcome::Busy)) => Err(ApiError::Busy("waiting reads")),
-            Ok(None) => Err(ApiError::Absent(item)),
-            _ if !self.is_verified(item.slot) => Err(ApiError::Absent(item)),
+            Ok(None) => Err(self.explain_absence(item, ONLY_RECORD_CAUSE)),
             Ok(Some(ReadOutcome::Unavailable)) | Err(_) => {
-                let name = if item.kind == ReadKind::Block { "block" } else { "payload" };
-                Err(ApiError::NotHeld {
-                    subject: format!("the {name} of slot {}", item.slot),
-                    cause: "no holder has delivered it yet",
-                })
+                Err(self.explain_absence(item, "no holder has delivered it yet"))
             }
+        }
+    }
+
+    /// `cause` applies only to a verified slot. Any other waits for backfill.
+    fn explain_absence(&self, item: ReadItem, cause: &'static str) -> ApiError {
+        let name = if item.kind == ReadKind::Block { "block" } else { "payload" };
+        match self.is_verified(item.slot) {
+            true => {
+                ApiError::NotHeld { subject: format!("the {name} of slot {}", item.slot), cause }
+            }
+            false => ApiError::Absent(item),
         }
     }
 
@@ -59,6 +65,9 @@ impl Server {
                 Err(ApiError::Absent(item)) if fetch_count < MAX_FETCH_COUNT => {
                     let data = self.fetch_item(item, address, deadline).await?;
                     (fetched, fetch_count) = (data.map(|data| (item.slot, data)), fetch_count + 1);
+                }
+                Err(ApiError::Absent(item)) => {
+                    return Err(self.explain_absence(item, ONLY_RECORD_CAUSE));
                 }
                 result => return result,
             }

@@ -111,6 +111,9 @@ pub struct ValidatorStatus {
 pub struct BackfillStatus {
     #[serde(with = "quoted_u64")]
     pub missing_chunk_count: u64,
+    /// The chunks whose records are stored, and whose required blocks are not.
+    #[serde(with = "quoted_u64", default)]
+    pub missing_block_chunk_count: u64,
     #[serde(with = "quoted_u64")]
     pub missing_period_count: u64,
     /// Counts only the payloads of verified slots.

@@ -20,15 +20,14 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::archived_states::ArchivedStates;
 use crate::cors::allow_origins;
-use crate::download_queues::DownloadQueues;
 use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
 use crate::events::EventHub;
 use crate::limits::{
     MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
-    MAX_DISK_TASK_COUNT, MAX_FORK_CHOICE_BLOCK_COUNT, MAX_FORK_CHOICE_QUERY_INTERVAL,
-    MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES,
-    RESERVED_DESCRIPTOR_COUNT,
+    MAX_DISK_TASK_COUNT, MAX_DOWNLOAD_COUNT, MAX_FORK_CHOICE_BLOCK_COUNT,
+    MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES,
+    MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
 };
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
@@ -36,7 +35,7 @@ use crate::monitor::Monitor;
 use crate::query::PacedQuery;
 use crate::routes::{BidCache, RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
-use crate::subscribers::ClientAddress;
+use crate::streams::{ClientAddress, StreamLimit};
 use crate::tasks::{TaskQueue, run_blocking};
 use crate::{ApiContext, ChainStatus, ForkChoiceDump, Query, ReadRequest, StatusReader};
 
@@ -67,10 +66,9 @@ pub(crate) struct Server {
     /// One for each slot that may be asked about, so that clients of different slots share answers too.
     pub bid_parents_queries: [PacedQuery<Slot, Vec<BidParent>>; MAX_BID_SLOT_DISTANCE as usize + 1],
     pub memory: Arc<MemoryBudget>,
-    /// One for each download that keeps a file open. They are at most a quarter of the descriptors
-    /// that connections leave.
-    pub payload_file_permits: Arc<Semaphore>,
-    pub download_starts: DownloadQueues,
+    pub downloads: StreamLimit,
+    /// Downloads wait here for a read task, whose own queue would refuse some.
+    pub download_task_permits: Semaphore,
     pub disk_tasks: TaskQueue,
     read_tasks: TaskQueue,
     /// Separate, so that readers of payloads cannot delay light clients.
@@ -85,6 +83,8 @@ pub(crate) struct Server {
 /// It raises the process's limit of open files as far as it needs and may.
 pub async fn serve(listener: TcpListener, context: ApiContext) {
     let max_connection_count = reserve_file_descriptors();
+    // Each keeps a file open, within a quarter of the descriptors that connections leave.
+    let max_download_count = MAX_DOWNLOAD_COUNT.min(max_connection_count / 4);
     let server = Arc::new(Server {
         status: StatusReader::new(&context),
         config: context.config,
@@ -109,11 +109,8 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
         memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
-        payload_file_permits: Semaphore::new(
-            max_connection_count.min(RESERVED_DESCRIPTOR_COUNT) / 4,
-        )
-        .into(),
-        download_starts: DownloadQueues::new(),
+        downloads: StreamLimit::new("downloads", "downloads", max_download_count),
+        download_task_permits: Semaphore::new(MAX_BLOCKING_TASK_COUNT),
         disk_tasks: TaskQueue::new("disk tasks", MAX_DISK_TASK_COUNT),
         read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),
         large_read_tasks: TaskQueue::new("large read tasks", MAX_LARGE_READ_TASK_COUNT),

@@ -28,6 +28,11 @@ pub(crate) struct Socket<Stream> {
     progress_bytes: usize,
 }
 
+pub(crate) fn report_write_timeout() -> io::Error {
+    metrics::counter!("cassowary_api_write_timeouts_total").increment(1);
+    io::ErrorKind::TimedOut.into()
+}
+
 impl<Stream> Socket<Stream> {
     pub fn new(stream: Stream) -> Self {
         let (unparsed_bytes, is_blocked, account, deadline) = Default::default();
@@ -59,10 +64,7 @@ impl<Stream> Socket<Stream> {
             self.progress_bytes = 0;
             Box::pin(tokio::time::sleep(WRITE_TIMEOUT))
         });
-        deadline.as_mut().poll(context).map(|()| {
-            metrics::counter!("cassowary_api_write_timeouts_total").increment(1);
-            Err(io::ErrorKind::TimedOut.into())
-        })
+        deadline.as_mut().poll(context).map(|()| Err(report_write_timeout()))
     }
 }
 

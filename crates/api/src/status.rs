@@ -67,7 +67,7 @@ impl StatusReader {
         };
         Status {
             synced: snapshot.is_some(),
-            readiness: assess_readiness(&chain, snapshot, clock_slot, peer_count),
+            readiness: assess_readiness(&self.config, &chain, snapshot, clock_slot, peer_count),
             clock_slot,
             view_slot: snapshot.map(|snapshot| snapshot.view_slot),
             view_digest: snapshot.map(|snapshot| snapshot.view_digest),
@@ -115,6 +115,7 @@ impl StatusReader {
             }),
             backfill: BackfillStatus {
                 missing_chunk_count: progress.missing_chunk_count,
+                missing_block_chunk_count: progress.missing_block_chunk_count,
                 missing_period_count: progress.missing_period_count,
                 missing_payload_count: progress.missing_payload_count,
                 downloaded_bytes: progress.downloaded_bytes,
@@ -127,6 +128,7 @@ impl StatusReader {
 }
 
 fn assess_readiness(
+    config: &NetworkConfig,
     chain: &ChainStatus,
     snapshot: Option<&ChainSnapshot>,
     clock_slot: Slot,
@@ -141,7 +143,12 @@ fn assess_readiness(
         None if chain.snapshot.is_some() => {
             (NodeState::Stalled, "the head thread or a disk is not responding".into())
         }
-        None => (NodeState::CatchingUp, chain.readiness.to_string()),
+        None => {
+            let (slot_duration, now) = (config.get_slot_duration(), read_system_time());
+            let progress = chain.sync_progress.describe(clock_slot, slot_duration, now);
+            let parts = Vec::from_iter(progress.into_iter().chain([chain.readiness.to_string()]));
+            (NodeState::CatchingUp, parts.join("; "))
+        }
         Some(snapshot)
             if peer_count == 0
                 && get_age(snapshot.get_first_unsettled_slot())

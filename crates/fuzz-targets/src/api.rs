@@ -66,6 +66,7 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         stored_finalized: None,
         signing: Default::default(),
         key_list: Default::default(),
+        sync_progress: Default::default(),
         readiness: cassowary_protocol::Readiness::Current,
     };
     let ((event_sender, events), (network, channels)) =

@@ -28,6 +28,11 @@ pub enum NodeError {
          --keys-dir or mount its volume, or remove {note} to run without validators"
     )]
     KeysDirectoryChanged { key_file: PathBuf, last_directory: PathBuf, note: PathBuf },
+    #[error(
+        "--keys-dir {path} does not exist, but {intended} has validator keys; correct the path, or create it to run \
+         without validators"
+    )]
+    MistypedKeysDirectory { path: PathBuf, intended: PathBuf },
     #[error("--keys-password-file is given, but key file {0} is missing")]
     PasswordWithoutKeys(PathBuf),
     #[error(transparent)]

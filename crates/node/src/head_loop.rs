@@ -250,7 +250,10 @@ impl Driver for HeadChannels {
         let readiness = node.get_readiness();
         let signing = node.get_signing_status();
         let signing_expiry_time = self.step_time + node.get_signing_lifetime();
+        let head_slot = node.get_chain().get_head().slot;
+        let sync_progress = published.sync_progress.with_head_slot(head_slot, self.step_time);
         let is_published = published.stored_finalized == stored_finalized
+            && published.sync_progress == sync_progress
             && published.readiness == readiness
             && published.signing == signing
             && Arc::ptr_eq(&published.key_list, node.get_key_list())
@@ -264,6 +267,7 @@ impl Driver for HeadChannels {
                 expiry_time,
                 stored_finalized,
                 readiness,
+                sync_progress,
                 signing,
                 key_list: node.get_key_list().clone(),
                 signing_expiry_time,

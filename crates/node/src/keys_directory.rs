@@ -1,8 +1,8 @@
 //! Opens a node's keys directory, and refuses one that has lost the validators of the node's last run.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use cassowary_storage::{KeyFile, KeyStore, KeysError};
+use cassowary_storage::{KeyFile, KeyStore, KeysError, VALIDATOR_KEYS_FILE};
 use serde::{Deserialize, Serialize};
 
 use crate::state_file::{read_state_file, write_state_file};
@@ -17,6 +17,30 @@ struct Note {
     /// A copy of the data directory at another path belongs to another node.
     data_directory: PathBuf,
     keys_directory: PathBuf,
+}
+
+/// Returns whether `name` differs from `other` only in case, in punctuation and in one letter. Names with other digits
+/// or another last letter, such as `node-1` and `node-2` or `node-a` and `node-b`, are members of a series.
+fn is_misspelling(name: &str, other: &str) -> bool {
+    let normalize = |text: &str| text.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+    let (name, other) = (normalize(name), normalize(other));
+    let is_series = !name.matches(char::is_numeric).eq(other.matches(char::is_numeric))
+        || name.chars().rev().skip(1).eq(other.chars().rev().skip(1));
+    name == other || (!is_series && strsim::osa_distance(&name, &other) == 1)
+}
+
+/// Returns a directory with validator keys, of whose path the absent `keys_directory` is a misspelling.
+fn find_intended_directory(keys_directory: &Path) -> Option<PathBuf> {
+    let is_absent = |path: &&Path| !Path::new(".").join(path).exists();
+    let first_absent = keys_directory.ancestors().take_while(is_absent).last()?;
+    let (parent, name) = (first_absent.parent()?, first_absent.file_name()?.to_str()?);
+    let rest = keys_directory.strip_prefix(first_absent).ok()?;
+    let entries = Path::new(".").join(parent).read_dir().ok()?;
+    entries
+        .filter_map(|entry| entry.ok()?.file_name().into_string().ok())
+        .filter(|other| is_misspelling(name, other))
+        .map(|other| PathBuf::from_iter(parent.join(other).components().chain(rest.components())))
+        .find(|directory| directory.join(VALIDATOR_KEYS_FILE).exists())
 }
 
 pub fn open_keys_directory(
@@ -49,6 +73,12 @@ pub fn open_keys_directory(
         }
     }
     if !keys_directory.exists() {
+        if let Some(intended) = find_intended_directory(keys_directory) {
+            return Err(NodeError::MistypedKeysDirectory {
+                path: keys_directory.clone(),
+                intended,
+            });
+        }
         let path = keys_directory.display();
         tracing::warn!("--keys-dir {path} does not exist; creating it, without validators");
     }

@@ -11,7 +11,8 @@ use tracing::Level;
 const STATUS_LINE_TWELFTHS: u32 = 9;
 
 fn describe_backfill(history: &HistoryStatus) -> String {
-    if history.complete {
+    let missing_block_chunk_count = history.backfill.missing_block_chunk_count;
+    if history.complete && missing_block_chunk_count == 0 {
         return "complete".into();
     }
     let backfill @ BackfillStatus {
@@ -21,12 +22,16 @@ fn describe_backfill(history: &HistoryStatus) -> String {
         ..
     } = history.backfill;
     let rate = format!("{:.1} Mbit/s", backfill.bytes_per_second as f64 * 8e-6);
-    let outlook = match backfill.remaining_seconds {
+    // The estimate covers only what `complete` needs.
+    let outlook = match backfill.remaining_seconds.filter(|_| !history.complete) {
         Some(seconds) => format!("{rate}, about {seconds} s left"),
         None if backfill.has_source && backfill.bytes_per_second > 0 => rate,
         None if backfill.has_source => "nothing arrives from the peers that announce them".into(),
         None => "waiting for peers that have them".into(),
     };
+    if history.complete {
+        return format!("missing only the blocks of {missing_block_chunk_count} chunks; {outlook}");
+    }
     format!(
         "missing {missing_chunk_count} chunks, {missing_period_count} periods, \
          {missing_payload_count} payloads; {outlook}"
@@ -107,5 +112,7 @@ mod tests {
         history.backfill.bytes_per_second = 1_000_000;
         history.backfill.remaining_seconds = Some(3);
         assert!(describe_backfill(&history).ends_with("7 payloads; 8.0 Mbit/s, about 3 s left"));
+        (history.complete, history.backfill.missing_block_chunk_count) = (true, 5);
+        assert_eq!(describe_backfill(&history), "missing only the blocks of 5 chunks; 8.0 Mbit/s");
     }
 }

@@ -18,7 +18,7 @@ use crate::negotiation::Accept;
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::BLOCK_VERSION;
 use crate::server::Server;
-use crate::subscribers::ClientAddress;
+use crate::streams::ClientAddress;
 
 type RequestAddress = Extension<ClientAddress>;
 
@@ -106,7 +106,7 @@ pub async fn get_envelope(
         return stream_fetched_envelope(server, &account, envelope, format).await;
     }
     if length > MEDIUM_BODY_BYTES {
-        return stream_envelope(server, &account, location, format, length).await;
+        return stream_envelope(server, address.0, location, format).await;
     }
     let encode = move |server: &Server| {
         let (envelope, is_finalized) = BlockReader::new(server).read_envelope(location)?;

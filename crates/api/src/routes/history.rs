@@ -15,7 +15,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits::MAX_RECORD_CACHE_BYTES;
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::server::Server;
-use crate::subscribers::ClientAddress;
+use crate::streams::ClientAddress;
 use crate::tasks::run_on_disk_thread;
 
 /// What the cache spends on an entry beside its body.

@@ -24,7 +24,7 @@ use crate::negotiation::{Accept, Format};
 use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::LIGHT_CLIENT_VERSION;
 use crate::server::Server;
-use crate::subscribers::ClientAddress;
+use crate::streams::ClientAddress;
 
 /// An update and its JSON.
 const UPDATE_WORKING_BYTES: usize = 80 * 1024;

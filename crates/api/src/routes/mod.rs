@@ -37,7 +37,7 @@ use crate::memory::Account;
 use crate::negotiation::AcceptJson;
 use crate::parameters::QueryString;
 use crate::server::Server;
-use crate::subscribers::ClientAddress;
+use crate::streams::ClientAddress;
 
 type SharedServer = State<Arc<Server>>;
 type RequestAccount = Extension<Arc<Account>>;

@@ -12,7 +12,7 @@ use crate::error::ApiResult;
 use crate::parameters::{PathText, parse_parameter};
 use crate::schema::ChainRules;
 use crate::server::Server;
-use crate::subscribers::ClientAddress;
+use crate::streams::ClientAddress;
 
 /// Altair's clients expect a version before Altair's, although nothing is signed under it.
 pub const GENESIS_FORK_VERSION: [u8; 4] = [0; 4];

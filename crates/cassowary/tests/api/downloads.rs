@@ -7,6 +7,8 @@ use cassowary_types::ENVELOPE_PREFIX_BYTES;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 use crate::fixture::{ALLOWED_ORIGIN, TEST_TIMEOUT, TestNode, create_chain_builder};
 use crate::routes::assert_not_yet_verified;
@@ -70,14 +72,49 @@ async fn slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving() {
 }
 
 #[tokio::test]
-async fn burst_of_downloads_waits_for_memory() {
+async fn many_slow_downloads_leave_room_for_a_fast_one() {
+    let (node, _, blocks) = start_node(&[MAX_PAYLOAD_BYTES]).await;
+    let (expected, mut downloads) = (blocks[0].envelope.encode(), Vec::new());
+    for _ in 0..40 {
+        downloads.push(start_download(&node, 1, SSZ).await);
+    }
+    assert!(start_download(&node, 1, SSZ).await.bytes().await.unwrap() == expected);
+    // None was evicted for it, or for another.
+    for download in downloads {
+        assert!(download.bytes().await.unwrap() == expected);
+    }
+}
+
+#[tokio::test]
+async fn connection_serves_further_requests_after_a_download() {
+    let (node, _, blocks) = start_node(&[1 << 20]).await;
+    let expected = blocks[0].envelope.encode();
+    let address = node.client.get_url().trim_start_matches("http://");
+    let mut stream = BufReader::new(TcpStream::connect(address).await.unwrap());
+    for (method, header) in [("GET", ""), ("HEAD", ""), ("GET", "connection: close\r\n")] {
+        let request = format!("{method} {ROUTE}/1 HTTP/1.1\r\naccept: {SSZ}\r\n{header}\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut head = String::new();
+        while stream.read_line(&mut head).await.unwrap() > 2 {}
+        assert!(head.contains(&format!("content-length: {}\r\n", expected.len())), "{head}");
+        if method == "GET" {
+            let mut body = vec![0; expected.len()];
+            stream.read_exact(&mut body).await.unwrap();
+            assert!(body == expected);
+        }
+    }
+    assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn burst_of_downloads_is_served() {
     let (node, _, _) = start_node(&[300_000]).await;
     let (client, path) = (node.client.clone().with_timeout(TEST_TIMEOUT), format!("{ROUTE}/1"));
     for result in
         join_all((0..200).map(|_| async { client.get_bytes(&path).await.map(drop) })).await
     {
         // Only the timeout of a queue depends on the speed of the machine.
-        assert!(result.err().is_none_or(|error| error.to_string().contains("download starts")));
+        assert!(result.err().is_none_or(|error| error.to_string().contains("large read tasks")));
     }
 }
 

@@ -182,6 +182,7 @@ impl TestNode {
             stored_finalized,
             signing: Default::default(),
             key_list: Default::default(),
+            sync_progress: Default::default(),
             readiness: if self.is_synced {
                 cassowary_protocol::Readiness::Current
             } else {

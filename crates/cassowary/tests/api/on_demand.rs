@@ -117,7 +117,7 @@ async fn failed_fetch_gets_503_with_its_cause() {
     for (outcome, expected) in [
         (ReadOutcome::Unavailable, "payload of slot 1 is not yet verified by this node: no holder"),
         (ReadOutcome::Busy, "the node is busy"),
-        (ReadOutcome::Local, "slot 1 is not yet verified"),
+        (ReadOutcome::Local, "payload of slot 1 is not yet verified by this node: it has only"),
     ] {
         let request = (joiner.client.get_url(), &*path, "*/*");
         let ((code, body), _) = serve_request(request, &mut reads, |_| outcome.clone()).await;

@@ -38,6 +38,21 @@ async fn keys_in_a_form_that_a_node_ignores_stop_its_start() {
 }
 
 #[tokio::test]
+async fn first_start_refuses_a_mistyped_keys_directory_and_creates_any_other() {
+    let workspace = Workspace::create().await;
+    for path in ["net/keys/node0", "net/keys/Node_0", "net/key/node-0", "net/kesy/node-0/"] {
+        let options = format!("--data-dir data --keys-dir {path}");
+        expect_refusal(&workspace, &options, "but net/keys/node-0 has validator keys").await;
+        assert!(!workspace.get_path(path).exists());
+    }
+    fs::rename(workspace.get_path("net/keys/node-0"), workspace.get_path("net/keys/node-a"))
+        .unwrap();
+    for name in ["node-b", "node-a2", "follower"] {
+        workspace.start_node(name, "").await;
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_had_validators_does_not_start_without_them() {
     let workspace = Workspace::create().await;
     workspace.start_node("node-0", "").await.process.kill().await.unwrap();

@@ -1,4 +1,4 @@
-//! Divides the event streams among client addresses.
+//! Divides a number of long responses, which are event streams or downloads, among client addresses.
 //!
 //! One address, such as a reverse proxy, may hold all of them while no other needs one. At the limit,
 //! a new stream replaces the newest one of the address that holds the most.
@@ -25,7 +25,10 @@ impl From<IpAddr> for ClientAddress {
     }
 }
 
-pub(crate) struct Subscribers {
+pub(crate) struct StreamLimit {
+    /// The label of its metrics, and its name in a refusal.
+    label: &'static str,
+    name: &'static str,
     max_count: usize,
     table: Arc<Mutex<Table>>,
 }
@@ -42,31 +45,32 @@ struct Table {
 }
 
 /// Counts as one stream until it is dropped or evicted.
-pub(crate) struct SubscriberPermit {
+pub(crate) struct StreamPermit {
     table: Arc<Mutex<Table>>,
     key: StreamKey,
 }
 
-impl Subscribers {
-    pub fn new(max_count: usize) -> Self {
-        Self { max_count, table: Arc::default() }
+impl StreamLimit {
+    pub fn new(label: &'static str, name: &'static str, max_count: usize) -> Self {
+        Self { label, name, max_count, table: Arc::default() }
     }
 
     /// The registration aborts the stream when it is evicted.
     pub fn admit_stream(
         &self,
         address: ClientAddress,
-    ) -> ApiResult<(SubscriberPermit, AbortRegistration)> {
+    ) -> ApiResult<(StreamPermit, AbortRegistration)> {
         let mut table = self.table.lock();
         if table.streams.len() >= self.max_count {
-            table.evict_stream_for(address).ok_or(ApiError::Busy("event subscribers"))?;
+            table.evict_stream_for(address).ok_or(ApiError::Busy(self.name))?;
+            metrics::counter!("cassowary_api_evictions_total", "limit" => self.label).increment(1);
         }
         let (key, (handle, eviction)) =
             ((address, table.next_sequence_number), AbortHandle::new_pair());
         table.next_sequence_number += 1;
         table.streams.insert(key, handle);
         table.update_count(address, |count| count + 1);
-        Ok((SubscriberPermit { table: Arc::clone(&self.table), key }, eviction))
+        Ok((StreamPermit { table: Arc::clone(&self.table), key }, eviction))
     }
 }
 
@@ -79,7 +83,6 @@ impl Table {
         }
         let (&key, _) = self.streams.range(..=(victim, u64::MAX)).next_back()?;
         self.remove_stream(key)?.abort();
-        metrics::counter!("cassowary_api_evictions_total", "limit" => "subscribers").increment(1);
         Some(())
     }
 
@@ -100,7 +103,7 @@ impl Table {
     }
 }
 
-impl Drop for SubscriberPermit {
+impl Drop for StreamPermit {
     fn drop(&mut self) {
         self.table.lock().remove_stream(self.key);
     }
@@ -116,9 +119,9 @@ mod tests {
 
     #[test]
     fn addresses_converge_to_equal_shares_and_keep_their_oldest_streams() {
-        let subscribers = Subscribers::new(7);
+        let limit = StreamLimit::new("streams", "streams", 7);
         let admit_until_refused = |text| {
-            let admit = || subscribers.admit_stream(parse_address(text)).ok();
+            let admit = || limit.admit_stream(parse_address(text)).ok();
             Vec::from_iter(std::iter::from_fn(admit).take(100))
         };
         let groups = ["192.0.2.1", "192.0.2.2", "192.0.2.3"].map(admit_until_refused);
@@ -129,7 +132,7 @@ mod tests {
 
         drop(groups);
         assert_eq!(admit_until_refused("192.0.2.3").len(), 7);
-        let table = subscribers.table.lock();
+        let table = limit.table.lock();
         assert!(table.stream_counts.is_empty() && table.addresses_by_count.is_empty());
     }
 
