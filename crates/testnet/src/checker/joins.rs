@@ -6,6 +6,7 @@ use super::record::Observation;
 use super::{Analysis, Milestone, Promise, Report, TransferRates};
 use crate::devnet::scenario::{MIN_ATTACKED_HISTORY_SLOTS, Role};
 use crate::hostile::history::Behaviour;
+use crate::hostile::live::Flood;
 
 /// Returns whether an attack proves that its sender is hostile. The others only waste resources.
 fn is_provable(behaviour: Behaviour) -> bool {
@@ -55,6 +56,12 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
             let has_attacked = attacks.iter().any(|(index, _)| *index == process.index);
             analysis.require_if_undisturbed(report, has_attacked, Promise::Coverage, || {
                 format!("the {flood:?} flood of {} never started", process.name)
+            });
+            let is_banned =
+                attacks.iter().any(|it| it.0 == process.index && banned_peers.contains(it.1));
+            let is_exposed = flood != Flood::InvalidSignatures || is_banned;
+            analysis.require_if_undisturbed(report, is_exposed, Promise::P7, || {
+                format!("{} sent invalid signatures, and no node banned it", process.name)
             });
             continue;
         }

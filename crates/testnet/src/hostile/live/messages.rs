@@ -8,7 +8,7 @@ use cassowary_protocol::Chain;
 use cassowary_protocol::sync::limits::*;
 use cassowary_protocol::sync::messages::*;
 use cassowary_state::{BeaconState, BlockOptions, ChainBuilder, process_slots};
-use cassowary_types::constants::{MAX_PAYLOAD_BYTES, SLOTS_PER_EPOCH};
+use cassowary_types::constants::{MAX_PAYLOAD_BYTES, PTC_SIZE, SLOTS_PER_EPOCH};
 use cassowary_types::p2p::Topic;
 use cassowary_types::*;
 use rand::seq::IndexedRandom;
@@ -22,6 +22,7 @@ const MAX_BRANCH_COUNT: usize = 64;
 /// and exceed the two that it retains while it has no peer.
 const MAX_QUEUED_PAYLOAD_COUNT: usize = 16;
 const VOTES_PER_BATCH: usize = 64;
+const FORGERIES_PER_BATCH: usize = 16;
 const SIBLINGS_PER_BATCH: usize = 4;
 const MAX_SLASHING_INDEX_COUNT: u64 = 32_768;
 
@@ -159,6 +160,7 @@ impl MessageSource {
                     (0..VOTES_PER_BATCH).map(|_| build_unsigned_vote(draw_slot()?, draw_root()));
                 votes.chain([self.build_orphan_block(draw_slot()?)]).collect()
             }
+            Flood::InvalidSignatures => self.build_forgeries(chain.get_head_state(), slot),
             Flood::FalseStatus
             | Flood::UnreadRequests
             | Flood::RetryingClients
@@ -211,6 +213,60 @@ impl MessageSource {
             Some(encode(Topic::Aggregate, &build_single_vote(position, data, signature)?))
         };
         (0..VOTES_PER_BATCH).map(build_vote).collect()
+    }
+
+    /// Returns forged messages of one kind on the head, whose post-state is `state`. They cost the most to refuse:
+    /// each has its own message, and an aggregate claims half of the committee.
+    fn build_forgeries(&self, state: &BeaconState, slot: Slot) -> Option<Batch> {
+        let signature = self.builder.sign([self.validators.start], Domain::Builder, draw_root());
+        let (parent_root, head_slot) = (state.get_latest_block_root(), state.get_slot());
+        let data = state.build_attestation_data(head_slot, false).ok()?;
+        let member_count = state.get_committee(head_slot).ok()?.len();
+        let proposer_index = state.get_proposer_index(slot).ok()?.into();
+        let draw_positions = |count| PositionSet::from_positions((0..count).filter(|_| random()));
+        let kind = random_range(0..4);
+        let build_forgery = |_| match kind {
+            0 => {
+                let (first, aggregation_bits) = draw_positions(member_count).to_bit_list()?;
+                let source = Checkpoint { root: draw_root(), ..data.source };
+                let (first_position, data) = (first as u64, AttestationData { source, ..data });
+                Some(encode(
+                    Topic::Aggregate,
+                    &Attestation { first_position, aggregation_bits, data, signature },
+                ))
+            }
+            1 => {
+                let data = PayloadAttestationData {
+                    beacon_block_root: parent_root,
+                    slot: head_slot,
+                    payload_present: false,
+                };
+                let aggregation_bits = draw_positions(PTC_SIZE).to_seats();
+                Some(encode(
+                    Topic::PtcVote,
+                    &PayloadAttestation { aggregation_bits, data, signature },
+                ))
+            }
+            2 => {
+                let message = ExecutionPayloadBid {
+                    slot: slot + 1,
+                    parent_block_root: draw_root(),
+                    ..Default::default()
+                };
+                Some(encode(Topic::Bid, &SignedExecutionPayloadBid { message, signature }))
+            }
+            _ => {
+                let message = BeaconBlock {
+                    slot,
+                    proposer_index,
+                    parent_root,
+                    state_root: draw_root(),
+                    ..Default::default()
+                };
+                Some(encode(Topic::Block, &SignedBeaconBlock { message, signature }))
+            }
+        };
+        (0..FORGERIES_PER_BATCH).map(build_forgery).collect()
     }
 
     /// Returns `block_count` valid children of the latest block of `parent` in a slot up to

@@ -27,6 +27,8 @@ pub enum Flood {
     LargePayloads,
     /// Blocks and votes of the next slots and of far later ones.
     FutureMessages,
+    /// Votes, bids and blocks of the current slot with signatures of the right form for another message.
+    InvalidSignatures,
     /// Statuses with invented finality, leaves and votes, none of which it delivers.
     FalseStatus,
     /// Requests for blocks, payloads and votes, whose responses it reads at 1 KB a second.
