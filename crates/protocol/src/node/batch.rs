@@ -8,10 +8,17 @@ use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Topic, Verdict}
 use super::Node;
 use crate::ProtocolError;
 use crate::import::Importer;
-use crate::votes::{MIN_SIGNATURE_BATCH_COUNT, is_batched};
+use crate::votes::is_batched;
 
 /// Events that share one head update.
 const MAX_BATCH_EVENT_COUNT: usize = 256;
+
+/// A vote counts once for each this many bytes, whose bits name about as many keys as one pairing check takes to sum.
+const VOTE_UNIT_BYTES: usize = 512;
+/// A peer's votes in one batch: one more for each `MESSAGES_PER_VOTE` of its messages that were accepted, up to
+/// `MAX_PEER_VOTE_COUNT`. A forger is banned after the batch, and identities are free, so a new one can waste one check.
+const MAX_PEER_VOTE_COUNT: usize = 32;
+const MESSAGES_PER_VOTE: usize = 4;
 
 /// Returns whether `event` can move the head to a new block, which no further event should delay.
 fn ends_batch(event: &NetworkEvent) -> bool {
@@ -44,17 +51,18 @@ impl Node {
             if self.ignore_rejected_sender(&event) {
                 continue;
             }
-            if let NetworkEvent::Gossip { peer, topic, .. } = event
+            if let NetworkEvent::Gossip { peer, topic, ref body, .. } = event
                 && is_batched(self.config.signature_scheme, topic)
             {
-                votes.push(event);
-                let vote_count = vote_counts.entry(peer).or_default();
-                *vote_count += 1;
-                // That bounds the time for which one peer's forged votes can delay a block.
-                if *vote_count >= MIN_SIGNATURE_BATCH_COUNT {
+                let accepted_count = self.accepted_counts.get(&peer).unwrap_or(&0);
+                let max_count = (1 + accepted_count / MESSAGES_PER_VOTE).min(MAX_PEER_VOTE_COUNT);
+                let added_count = body.len().div_ceil(VOTE_UNIT_BYTES);
+                if vote_counts.get(&peer).is_some_and(|count| count + added_count > max_count) {
                     vote_counts.clear();
                     self.handle_votes(std::mem::take(&mut votes), &read_clock)?;
                 }
+                *vote_counts.entry(peer).or_default() += added_count;
+                votes.push(event);
                 continue;
             }
             vote_counts.clear();
@@ -83,9 +91,10 @@ impl Node {
     /// Handles consecutive gossip events of votes, whose signatures are verified as one batch.
     fn handle_votes(
         &mut self,
-        votes: Vec<NetworkEvent>,
+        mut votes: Vec<NetworkEvent>,
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), ProtocolError> {
+        votes.retain(|event| !self.ignore_rejected_sender(event));
         if votes.is_empty() {
             return Ok(());
         }

@@ -7,12 +7,15 @@ mod step;
 mod submissions;
 mod subscriptions;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_storage::{ChainStore, KeyStore};
-use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
+use cassowary_types::p2p::{
+    NetworkCommand, NetworkEvent, PeerId, Refusal, Service, Topic, Verdict,
+};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
 pub use self::rules::check_finalized_rules;
@@ -52,6 +55,8 @@ pub struct Node {
     duties: Duties,
     subscriptions: Subscriptions,
     commands: Vec<NetworkCommand>,
+    /// The gossip messages of each connected peer that were accepted.
+    accepted_counts: BTreeMap<PeerId, usize>,
     /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
     /// A payload record that waits for its fsync, by number, and since when the node has seen it wait.
@@ -104,6 +109,7 @@ impl Node {
             duties,
             subscriptions,
             commands,
+            accepted_counts: BTreeMap::new(),
             events: Vec::new(),
             unsynced_payload: None,
             unsynced_record: None,
@@ -226,8 +232,14 @@ impl Node {
         let Some(event) = event else { return Ok(()) };
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
-            NetworkEvent::PeerConnected(peer) => self.sync.add_peer(peer, now),
-            NetworkEvent::PeerDisconnected(peer) => self.sync.remove_peer(peer, context),
+            NetworkEvent::PeerConnected(peer) => {
+                self.accepted_counts.insert(peer, 0);
+                self.sync.add_peer(peer, now);
+            }
+            NetworkEvent::PeerDisconnected(peer) => {
+                self.accepted_counts.remove(&peer);
+                self.sync.remove_peer(peer, context);
+            }
             NetworkEvent::Gossip { id, .. } if self.rules.is_expired() => {
                 context
                     .commands
@@ -244,6 +256,9 @@ impl Node {
                             Verdict::Reject
                         }
                     };
+                if let Some(count) = self.accepted_counts.get_mut(&peer) {
+                    *count += usize::from(verdict == Verdict::Accept);
+                }
                 if (topic, verdict) == (Topic::Block, Verdict::Accept) {
                     self.sync.establish_peer(peer);
                 }

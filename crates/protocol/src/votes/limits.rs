@@ -28,7 +28,7 @@ pub const COMPACTION_AGE_SLOTS: Slot = 4;
 pub const MAX_CACHED_VOTE_CONTEXTS: usize = 8;
 /// Votes whose signatures are verified together, and whose results are kept.
 pub const MAX_SIGNATURE_BATCH_COUNT: usize = 512;
-/// The gossip votes of one peer in a batch, and the votes in the first batch of a response.
+/// The votes in the first batch of a response.
 pub const MIN_SIGNATURE_BATCH_COUNT: usize = 16;
 /// Pairs of source and target epoch whose voters are tracked, at one bit per validator each.
 pub const MAX_VOTE_LINKS: usize = 24;
