@@ -70,6 +70,7 @@ struct SlotProgress {
     vote_request_time: Option<Timestamp>,
     has_sync_voted: bool,
     has_ptc_voted: bool,
+    has_prepared_ptc_vote: bool,
     /// The preceding slots that ended before their committee votes were attempted.
     overdue_slots: Range<Slot>,
     /// Whether signing was allowed at the last `poll`.
@@ -431,6 +432,11 @@ fn sign_slot_votes(
         progress.has_ptc_voted = true;
         if slot > 0 {
             voter.sign_ptc_vote(head, has_payload)?;
+        }
+    } else if !has_ptc_voted && head.slot == slot && !needs_head_vote {
+        // The votes of an earlier call are not delayed.
+        if !std::mem::replace(&mut progress.has_prepared_ptc_vote, true) {
+            voter.prepare_ptc_vote(head)?;
         }
     }
     Ok(())

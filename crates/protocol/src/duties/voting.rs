@@ -58,13 +58,28 @@ impl Voter<'_> {
         Ok(members)
     }
 
+    fn build_ptc_request(
+        &mut self,
+        head: Head,
+        payload_present: bool,
+    ) -> Result<PtcVoteRequest, DutyError> {
+        let (beacon_block_root, slot) = (head.root, head.slot);
+        let data = PayloadAttestationData { beacon_block_root, slot, payload_present };
+        Ok(PtcVoteRequest { data, members: self.find_ptc_seats(head)? })
+    }
+
     pub fn sign_ptc_vote(&mut self, head: Head, payload_present: bool) -> Result<(), DutyError> {
-        let members = self.find_ptc_seats(head)?;
-        if !members.is_empty() {
-            let (beacon_block_root, slot) = (head.root, head.slot);
-            let data = PayloadAttestationData { beacon_block_root, slot, payload_present };
-            self.send_request(SignRequest::PtcVote(PtcVoteRequest { data, members }));
+        let request = self.build_ptc_request(head, payload_present)?;
+        if !request.members.is_empty() {
+            self.send_request(SignRequest::PtcVote(request));
         }
+        Ok(())
+    }
+
+    /// Keeps the signing of the local keys out of the time between the payload of `head` and its PTC vote.
+    pub fn prepare_ptc_vote(&mut self, head: Head) -> Result<(), DutyError> {
+        let request = self.build_ptc_request(head, true)?;
+        self.signer.local.prepare_ptc_vote(request);
         Ok(())
     }
 

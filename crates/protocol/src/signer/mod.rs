@@ -78,6 +78,7 @@ pub struct Signer {
     origins: KeyOrigins,
     detector: DuplicateDetector,
     outbox: Outbox,
+    prepared_ptc_vote: Option<(PtcVoteRequest, crate::votes::Aggregate)>,
     /// `None` while the node has no answer.
     permit: Option<SigningPermit>,
     /// The `DuplicateKeys` of the keys in `KeyState::Duplicate`.
@@ -99,6 +100,7 @@ impl Signer {
             keys,
             detector,
             outbox: Outbox::default(),
+            prepared_ptc_vote: None,
             permit: None,
             duplicate_reason: None,
             status: SigningStatus::default(),

@@ -38,6 +38,11 @@ pub(super) fn has_possible_epochs(data: &AttestationData) -> bool {
         && data.source.epoch <= get_max_source_epoch(data.slot)
 }
 
+fn count_signatures(members: &[Member], kind: &'static str) {
+    metrics::counter!("cassowary_duty_signatures_total", "kind" => kind)
+        .increment(members.len() as u64);
+}
+
 fn create_empty_payload(slot: Slot, parent_hash: Root) -> ExecutionPayload {
     ExecutionPayload { parent_hash, slot, ..Default::default() }
 }
@@ -126,11 +131,11 @@ impl Signer {
         members.retain(|member| granted.binary_search(&member.index).is_ok());
         if !members.is_empty() {
             self.detector.add_own_message(data.slot, DutyMessage::Vote(data));
+            count_signatures(&members, "vote");
         }
         let (domain, root) = (Domain::for_vote(&data), data.tree_hash_root());
         let sign_subnet = |members: &[Member]| {
-            let attestation =
-                self.sign_members(members, domain, root, "vote").to_attestation(data)?;
+            let attestation = self.sign_members(members, domain, root).to_attestation(data)?;
             Some(SignedMessage::Vote(SubnetVote { subnet: members[0].subnet, attestation }.into()))
         };
         Ok(members
@@ -144,7 +149,8 @@ impl Signer {
         let members = self.select_seats(members, SYNC_COMMITTEE_SIZE)?;
         self.detector.add_own_message(slot, DutyMessage::SyncVote(beacon_block_root));
         let Aggregate { signers, signature } =
-            self.sign_members(&members, Domain::SyncCommittee, beacon_block_root, "sync_vote");
+            self.sign_members(&members, Domain::SyncCommittee, beacon_block_root);
+        count_signatures(&members, "sync_vote");
         let aggregation_bits = signers.to_seats();
         let vote = SyncVote { slot, beacon_block_root, aggregation_bits, signature };
         Ok(vec![SignedMessage::SyncVote(vote.into())])
@@ -154,9 +160,24 @@ impl Signer {
         let members = self.select_seats(members, PTC_SIZE)?;
         refuse_unless(self.keys.claim_ptc_vote(data.slot), Refusal::Conflict)?;
         self.detector.add_own_message(data.slot, DutyMessage::PtcVote(data));
-        let domain = Domain::for_ptc_vote(&data);
-        let aggregate = self.sign_members(&members, domain, data.tree_hash_root(), "ptc_vote");
+        count_signatures(&members, "ptc_vote");
+        let request = PtcVoteRequest { data, members };
+        let prepared = self.prepared_ptc_vote.take().filter(|(prepared, _)| *prepared == request);
+        let aggregate = prepared.map_or_else(|| self.sign_ptc_members(&request), |(_, it)| it);
         Ok(vec![SignedMessage::PtcVote(aggregate.to_payload_attestation(data).into())])
+    }
+
+    /// Computes the signature of a likely `request` ahead. Only `sign_request` releases it, after the usual checks.
+    pub fn prepare_ptc_vote(&mut self, PtcVoteRequest { data, members }: PtcVoteRequest) {
+        self.prepared_ptc_vote = self.select_seats(members, PTC_SIZE).ok().map(|members| {
+            let request = PtcVoteRequest { data, members };
+            let aggregate = self.sign_ptc_members(&request);
+            (request, aggregate)
+        });
+    }
+
+    fn sign_ptc_members(&self, PtcVoteRequest { data, members }: &PtcVoteRequest) -> Aggregate {
+        self.sign_members(members, Domain::for_ptc_vote(data), data.tree_hash_root())
     }
 
     /// Returns those of `members` whose keys may sign, and fails if there is none.
@@ -171,15 +192,7 @@ impl Signer {
         Ok(members)
     }
 
-    fn sign_members(
-        &self,
-        members: &[Member],
-        domain: Domain,
-        object_root: Root,
-        kind: &'static str,
-    ) -> Aggregate {
-        metrics::counter!("cassowary_duty_signatures_total", "kind" => kind)
-            .increment(members.len() as u64);
+    fn sign_members(&self, members: &[Member], domain: Domain, object_root: Root) -> Aggregate {
         Aggregate {
             signers: PositionSet::from_positions(members.iter().map(|it| it.position as usize)),
             signature: self.sign_root(members.iter().map(|it| it.index), domain, object_root),
