@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
+use alloy_primitives::hex;
 use blst::{MultiPoint, blst_fp, blst_p1_affine, min_pk as curve};
 use parking_lot::Mutex;
 
@@ -12,6 +13,15 @@ use super::PublicKey;
 pub const KEY_HINT_BYTES: usize = 48;
 /// The bits of a key's first byte that are not part of its x coordinate.
 const FLAG_MASK: u8 = 0xe0;
+const COMPRESSION_FLAG: u8 = 0x80;
+/// Set if y exceeds `HALF_MODULUS`.
+const SIGN_FLAG: u8 = 0x20;
+const MODULUS: [u8; KEY_HINT_BYTES] = hex!(
+    "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab"
+);
+const HALF_MODULUS: [u8; KEY_HINT_BYTES] = hex!(
+    "0d0088f51cbff34d258dd3db21a5d66bb23ba5c279c2895fb39869507b587b120f55ffff58a9ffffdcff7fffffffd555"
+);
 /// Keys whose cache misses overlap. They and their hints fit the L1 cache.
 const LOAD_BATCH_SIZE: usize = 64;
 /// Points whose additions share their inversions. They fit the L2 cache.
@@ -51,29 +61,41 @@ impl KeyHint {
     }
 
     /// Returns `None` unless `bytes` encode the result of `compute`. It costs about a hundredth as much.
+    #[allow(unsafe_code)]
     pub fn decode(key: &PublicKey, bytes: &[u8; KEY_HINT_BYTES]) -> Option<Self> {
-        let mut coordinates = [key.0.0, *bytes];
-        coordinates[0][0] &= !FLAG_MASK;
-        // That checks the curve's equation, and the comparison checks the sign and the flags.
-        let point = curve::PublicKey::deserialize(coordinates.as_flattened()).ok()?;
-        (point != curve::PublicKey::default() && point.compress() == key.0.0)
-            .then(|| Self(blst_p1_affine::from(point).y))
+        let flags = COMPRESSION_FLAG | if *bytes > HALF_MODULUS { SIGN_FLAG } else { 0 };
+        let mut x = key.0.0;
+        x[0] ^= flags;
+        // Any other flag makes `x` exceed the modulus.
+        let point = (x < MODULUS && *bytes < MODULUS)
+            .then(|| blst_p1_affine { x: convert_element(&x), y: convert_element(bytes) })?;
+        // `blst` counts (0, 0) as infinity, and refuses the keys of (0, 2) and (0, -2).
+        // SAFETY: the function reads one point.
+        let is_valid = x != [0; _] && unsafe { blst::blst_p1_affine_on_curve(&raw const point) };
+        is_valid.then_some(Self(point.y))
     }
 
     pub fn encode(self, key: &PublicKey) -> [u8; KEY_HINT_BYTES] {
         self.to_point(key).serialize().as_chunks().0[1]
     }
 
-    #[allow(unsafe_code)]
     fn to_point(self, key: &PublicKey) -> curve::PublicKey {
-        let words = key.0.as_chunks().0;
-        let mut limbs: [u64; 6] = std::array::from_fn(|it| u64::from_be_bytes(words[5 - it]));
-        limbs[5] &= !(u64::from(FLAG_MASK) << 56);
-        let mut x = blst_fp::default();
-        // SAFETY: the function reads six limbs and writes one field element.
-        unsafe { blst::blst_fp_from_uint64(&raw mut x, limbs.as_ptr()) };
-        blst_p1_affine { x, y: self.0 }.into()
+        let mut x = key.0.0;
+        x[0] &= !FLAG_MASK;
+        blst_p1_affine { x: convert_element(&x), y: self.0 }.into()
     }
+}
+
+/// Returns the field element of the big-endian number `bytes`.
+#[allow(unsafe_code)]
+#[inline]
+fn convert_element(bytes: &[u8; KEY_HINT_BYTES]) -> blst_fp {
+    let words = bytes.as_chunks().0;
+    let limbs: [u64; 6] = std::array::from_fn(|index| u64::from_be_bytes(words[5 - index]));
+    let mut element = blst_fp::default();
+    // SAFETY: the function reads six limbs and writes one field element.
+    unsafe { blst::blst_fp_from_uint64(&raw mut element, limbs.as_ptr()) };
+    element
 }
 
 fn find_recent_hint(key: &PublicKey) -> Option<KeyHint> {
@@ -119,6 +141,8 @@ pub(super) fn sum_keys(mut keys: impl Iterator<Item: SignerKey>) -> Option<curve
 
 #[cfg(test)]
 mod tests {
+    use alloy_primitives::aliases::U384;
+
     use super::*;
     use crate::{SecretKey, SignatureScheme};
 
@@ -147,6 +171,25 @@ mod tests {
         }
         let infinity = PublicKey(alloy_primitives::FixedBytes::right_padding_from(&[0xc0]));
         assert!(KeyHint::decode(&infinity, &[0; KEY_HINT_BYTES]).is_none());
+    }
+
+    #[test]
+    fn coordinate_is_refused_unless_it_is_reduced() {
+        let modulus = U384::from_be_bytes(MODULUS);
+        assert_eq!(U384::from_be_bytes(HALF_MODULUS), modulus >> 1);
+        let add_modulus = |bytes| (U384::from_be_bytes::<48>(bytes) + modulus).to_be_bytes();
+        for key in (0..32).map(derive_key) {
+            let bytes = KeyHint::compute(&key).unwrap().encode(&key);
+            assert!(KeyHint::decode(&key, &bytes).is_some());
+            for key in [key, SignatureScheme::Bls.negate_key(&key)] {
+                assert!(KeyHint::decode(&key, &add_modulus(bytes)).is_none());
+            }
+            assert!(KeyHint::decode(&PublicKey(add_modulus(key.0.0).into()), &bytes).is_none());
+        }
+        let zero_key = PublicKey(alloy_primitives::FixedBytes::right_padding_from(&[0x80]));
+        for y in [0, 2] {
+            assert!(KeyHint::decode(&zero_key, &U384::from(y).to_be_bytes()).is_none());
+        }
     }
 
     #[test]
