@@ -90,7 +90,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Most peers of {{ $labels.instance }} have another upgrades.toml." }
       - alert: CassowaryMemoryHigh
-        expr: process_resident_memory_bytes{job="cassowary"} > 256 * 1024 * 1024
+        expr: process_resident_memory_bytes{job="cassowary"} > cassowary_memory_limit_bytes
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} uses over 256 MiB of memory." }
+        annotations: { summary: "{{ $labels.instance }} uses more memory than its validator count allows." }

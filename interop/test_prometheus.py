@@ -107,7 +107,8 @@ def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
         ("cassowary_disk_filling", ""): ("0+0", "1+0"),
         ("cassowary_disk_at_reserve", ""): ("0+0", "1+0"),
         ("process_cpu_milliseconds_total", ""): ("0+9", "99-1"),
-        ("process_resident_memory_bytes", ""): ("60000000+0", "300000000+0"),
+        ("process_resident_memory_bytes", ""): ("300000000+0", "300000000+0"),
+        ("cassowary_memory_limit_bytes", ""): ("500000000+0", "268435456+0"),
     }
     input_series = [
         {"series": f'{name}{{job="cassowary",instance="{node}",{label}}}', "values": f"{values}x60"}

@@ -21,7 +21,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::gossip_events::GossipEvents;
 use crate::history::HistoryHandle;
-use crate::memory::resize_memory_budget;
+use crate::memory::{request_heap_trim, resize_memory_budget};
 use crate::signer::SignerLink;
 use crate::{Clock, NodeError};
 
@@ -280,6 +280,8 @@ impl Driver for HeadChannels {
                 self.history.set_validators(&node.get_key_list().indices);
                 self.history.set_finalized(anchor.clone());
                 resize_memory_budget(anchor.state.get_validator_count());
+                // Finality frees the states of an epoch.
+                request_heap_trim();
             }
             self.event_sender.send_event(NodeEvent::Chain(event.into()), time);
         }

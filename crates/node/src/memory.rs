@@ -6,20 +6,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use cassowary_types::memory::install_memory_budget;
+use cassowary_types::memory::{compute_memory_limit, install_memory_budget};
 
-/// Above this resident size, pools shrink to their guarantees. The rest of 256 MiB is for those, and
-/// for the copies of a payload that is being imported.
-const BUDGET_BYTES: usize = 160 * 1024 * 1024;
-/// The validators that `BUDGET_BYTES` covers.
-const INCLUDED_VALIDATOR_COUNT: usize = 300_000;
-/// A further validator's key, its latest vote, and its part of the states that a node always holds.
-const VALIDATOR_BYTES: usize = 192;
 /// Above nearly all payloads and history chunks, which would otherwise fault their pages in.
 const MMAP_THRESHOLD_BYTES: i32 = 1024 * 1024;
 /// Above the budget, page faults cost less than the free pages that each thread's arena keeps.
 const OVER_BUDGET_MMAP_THRESHOLD_BYTES: i32 = 64 * 1024;
-/// The distance from the budget to the limit of 256 MiB.
+/// The distance from the budget, above which pools shrink to their guarantees, to the limit. It is for those
+/// guarantees, and for the copies of a payload that is being imported.
 const HEADROOM_BYTES: isize = 96 * 1024 * 1024;
 /// The heap is trimmed when the process has grown by this fraction of its remaining headroom.
 const TRIM_HEADROOM_DIVISOR: isize = 8;
@@ -27,7 +21,8 @@ const MIN_TRIM_GROWTH_BYTES: isize = 4 * 1024 * 1024;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const OVER_BUDGET_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
 
-static CURRENT_BUDGET_BYTES: AtomicUsize = AtomicUsize::new(BUDGET_BYTES);
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(compute_memory_limit(0));
+static IS_TRIM_REQUESTED: AtomicBool = AtomicBool::new(false);
 
 /// Makes glibc return large buffers to the system. By default, freeing one raises both thresholds to
 /// its size, and each thread's arena then keeps up to twice that much.
@@ -57,13 +52,16 @@ fn trim_heap() {
     }
 }
 
-/// Returns free heap pages to the system while the process is over its budget. glibc keeps them in
+/// Returns free heap pages to the system on request, and while the process is over its budget. glibc keeps them in
 /// the arena of the thread that allocated them, so the peaks of all threads would add up. A trim
 /// briefly locks every arena, also the head thread's, so it is frequent only near the limit.
 fn trim_heap_after_growth(statm: &File) {
     // The most free bytes since the last trim.
     let mut max_free_bytes = 0;
     loop {
+        if IS_TRIM_REQUESTED.swap(false, Ordering::Relaxed) {
+            trim_heap();
+        }
         let free_bytes = read_free_bytes(statm);
         max_free_bytes = max_free_bytes.max(free_bytes);
         if free_bytes >= 0 {
@@ -81,7 +79,7 @@ fn trim_heap_after_growth(statm: &File) {
 
 fn read_free_bytes(statm: &File) -> isize {
     static IS_OVER_BUDGET: AtomicBool = AtomicBool::new(false);
-    let budget_bytes = CURRENT_BUDGET_BYTES.load(Ordering::Relaxed);
+    let budget_bytes = LIMIT_BYTES.load(Ordering::Relaxed) - HEADROOM_BYTES as usize;
     let free_bytes =
         budget_bytes as isize - read_resident_bytes(statm).unwrap_or(budget_bytes) as isize;
     match (IS_OVER_BUDGET.swap(free_bytes < 0, Ordering::Relaxed), free_bytes < 0) {
@@ -101,8 +99,14 @@ fn read_resident_bytes(statm: &File) -> Option<usize> {
 
 /// Adapts the budget to a registry of `validator_count` keys.
 pub fn resize_memory_budget(validator_count: usize) {
-    let added_bytes = validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES;
-    CURRENT_BUDGET_BYTES.store(BUDGET_BYTES + added_bytes, Ordering::Relaxed);
+    let limit_bytes = compute_memory_limit(validator_count);
+    LIMIT_BYTES.store(limit_bytes, Ordering::Relaxed);
+    metrics::gauge!("cassowary_memory_limit_bytes").set(limit_bytes as f64);
+}
+
+/// Returns the heap's free pages to the system within `MEASUREMENT_INTERVAL`.
+pub fn request_heap_trim() {
+    IS_TRIM_REQUESTED.store(true, Ordering::Relaxed);
 }
 
 /// Further calls in a process only resize the budget.

@@ -6,6 +6,17 @@
 
 use std::sync::OnceLock;
 
+const BASE_LIMIT_BYTES: usize = 256 * 1024 * 1024;
+/// The validators that `BASE_LIMIT_BYTES` covers.
+const INCLUDED_VALIDATOR_COUNT: usize = 300_000;
+/// A further validator's key and hint, its latest votes, and its part of the states that a node always holds.
+const VALIDATOR_BYTES: usize = 152;
+
+/// Returns the resident size that a node stays within, also under attack, with `validator_count` registered keys.
+pub const fn compute_memory_limit(validator_count: usize) -> usize {
+    BASE_LIMIT_BYTES + validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES
+}
+
 type ReadFreeBytes = Box<dyn Fn() -> isize + Send + Sync>;
 
 static READ_FREE_BYTES: OnceLock<ReadFreeBytes> = OnceLock::new();

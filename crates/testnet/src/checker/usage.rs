@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use cassowary_types::memory::compute_memory_limit;
+
 use super::record::{Observation, UsageSample};
 use super::{Analysis, Promise, Report, Run};
 
@@ -35,8 +37,12 @@ pub(super) fn check_usage(Analysis { run, .. }: &Analysis, report: &mut Report) 
     let mut samples: BTreeMap<usize, Vec<(u64, UsageSample)>> = BTreeMap::new();
     let mut traffic: BTreeMap<usize, Vec<(u64, u64)>> = BTreeMap::new();
     let mut figures: BTreeMap<String, Vec<f64>> = BTreeMap::new();
+    let mut validator_count = run.plan.scenario.validators;
     for record in run.records.iter().filter(|record| record.time_us >= run.start_time_us) {
         match record.observation {
+            Observation::Ledger(ref sample) => {
+                validator_count = validator_count.max(sample.activated_count as usize);
+            }
             Observation::Usage(usage) => {
                 samples.entry(record.process).or_default().push((record.time_us, usage))
             }
@@ -50,14 +56,17 @@ pub(super) fn check_usage(Analysis { run, .. }: &Analysis, report: &mut Report) 
             _ => {}
         }
     }
+    let default_limit_mib = compute_memory_limit(validator_count) as u64 >> 20;
     for (index, samples) in samples {
         let process = &run.plan.processes[index];
         let class = run.plan.get_class(process);
         let get_max_mib = |get_kib: fn(&UsageSample) -> u64| {
             samples.iter().map(|(_, usage)| get_kib(usage)).max().unwrap_or(0) as f64 / 1024.0
         };
-        let (peak_mib, limit_mib) =
-            (get_max_mib(|usage| usage.peak_rss_kib), class.memory_limit_mib);
+        let (peak_mib, limit_mib) = (
+            get_max_mib(|usage| usage.peak_rss_kib),
+            class.memory_limit_mib.unwrap_or(default_limit_mib),
+        );
         report.require(
             peak_mib <= limit_mib as f64 || !process.is_honest_node(),
             Promise::P7,

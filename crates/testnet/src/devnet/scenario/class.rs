@@ -59,8 +59,8 @@ pub struct NodeClass {
     pub upload_mbit: Option<u64>,
     pub download_mbit: Option<u64>,
     pub accepts_inbound: bool,
-    /// Limit of each member's peak resident memory (P7).
-    pub memory_limit_mib: u64,
+    /// Limit of each member's peak resident memory (P7). It defaults to that of the validator count.
+    pub memory_limit_mib: Option<u64>,
     /// The traffic on each member's API.
     pub light_clients: LightClientLoad,
     /// The run slot from which a client reads every block and payload from each member.
@@ -107,7 +107,7 @@ impl NodeClass {
             upload_mbit: None,
             download_mbit: None,
             accepts_inbound: true,
-            memory_limit_mib: 256,
+            memory_limit_mib: None,
             light_clients: LightClientLoad::default(),
             read_back_slot: None,
             behaviours: vec![Behaviour::FakeHistory],
