@@ -4,19 +4,23 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_types::{Checkpoint, Gwei};
+use cassowary_types::{Checkpoint, Epoch, Gwei};
 
 use crate::ForkChoiceError;
 use crate::limits::{MAX_CACHED_BALANCES, MAX_TOTAL_BALANCE};
 
+/// The weight of each validator.
 #[derive(PartialEq, Eq)]
-enum BalanceList {
+pub enum BalanceList {
     /// Effective balances are small multiples of one increment. At two bytes each, 300,000 of them
     /// stay in the L2 cache.
     Scaled {
+        /// The factor of all weights.
         unit: Gwei,
+        /// By validator index.
         multiples: Vec<u16>,
     },
+    /// By validator index.
     Exact(Vec<Gwei>),
 }
 
@@ -32,18 +36,27 @@ impl Default for Balances {
     }
 }
 
-impl Balances {
-    /// Returns `None` if the sum exceeds [`MAX_TOTAL_BALANCE`].
-    fn new(balances: Vec<Gwei>) -> Option<Self> {
-        let total = balances.iter().copied().fold(0, Gwei::saturating_add);
+impl From<Vec<Gwei>> for BalanceList {
+    fn from(balances: Vec<Gwei>) -> Self {
         let runs = || balances.chunk_by(Gwei::eq);
         let unit = runs().map(|run| run[0]).fold(0, compute_gcd).max(1);
-        let list = if runs().all(|run| run[0] / unit <= Gwei::from(u16::MAX)) {
-            let mut multiples = Vec::with_capacity(balances.len());
-            runs().for_each(|run| multiples.extend(repeat_n((run[0] / unit) as u16, run.len())));
-            BalanceList::Scaled { unit, multiples }
-        } else {
-            BalanceList::Exact(balances)
+        if runs().any(|run| run[0] / unit > Gwei::from(u16::MAX)) {
+            return Self::Exact(balances);
+        }
+        let mut multiples = Vec::with_capacity(balances.len());
+        runs().for_each(|run| multiples.extend(repeat_n((run[0] / unit) as u16, run.len())));
+        Self::Scaled { unit, multiples }
+    }
+}
+
+impl Balances {
+    /// Returns `None` if the sum exceeds [`MAX_TOTAL_BALANCE`].
+    fn new(list: BalanceList) -> Option<Self> {
+        let total = match &list {
+            BalanceList::Scaled { unit, multiples } => {
+                unit.saturating_mul(multiples.iter().copied().map(Gwei::from).sum())
+            }
+            BalanceList::Exact(balances) => balances.iter().copied().fold(0, Gwei::saturating_add),
         };
         (total <= MAX_TOTAL_BALANCE).then_some(Self { total, list })
     }
@@ -109,14 +122,14 @@ pub(crate) struct BalanceCache {
 }
 
 impl BalanceCache {
-    pub fn get_or_load<E: From<ForkChoiceError>>(
+    pub fn get_or_load<List: Into<BalanceList>, E: From<ForkChoiceError>>(
         &mut self,
         checkpoint: Checkpoint,
-        load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
+        load_balances: impl FnOnce(Checkpoint) -> Result<List, E>,
     ) -> Result<Arc<Balances>, E> {
         let balances = match self.entries.iter().position(|entry| entry.0 == checkpoint) {
             Some(index) => self.entries.remove(index).1,
-            None => self.intern_list(checkpoint, load_balances(checkpoint)?)?,
+            None => self.intern_list(checkpoint, load_balances(checkpoint)?.into())?,
         };
         if self.entries.len() == MAX_CACHED_BALANCES {
             self.entries.remove(0);
@@ -125,13 +138,17 @@ impl BalanceCache {
         Ok(balances)
     }
 
+    pub fn remove_before(&mut self, epoch: Epoch) {
+        self.entries.retain(|(checkpoint, _)| checkpoint.epoch >= epoch);
+    }
+
     fn intern_list(
         &self,
         checkpoint: Checkpoint,
-        by_validator: Vec<Gwei>,
+        list: BalanceList,
     ) -> Result<Arc<Balances>, ForkChoiceError> {
-        let balances = Balances::new(by_validator)
-            .ok_or(ForkChoiceError::TotalBalanceTooHigh { checkpoint })?;
+        let balances =
+            Balances::new(list).ok_or(ForkChoiceError::TotalBalanceTooHigh { checkpoint })?;
         let equal_entry = self.entries.iter().find(|entry| *entry.1 == balances);
         Ok(equal_entry.map_or_else(|| Arc::new(balances), |entry| entry.1.clone()))
     }

@@ -2,6 +2,7 @@
 
 use cassowary_types::{Checkpoint, Epoch, Gwei, Head, PayloadStatus, Root, Slot};
 
+use crate::balances::BalanceList;
 use crate::block_tree::{BlockIndex, Filter, NodeKind, get_node, split_node};
 use crate::path_tree::NodeIndex;
 use crate::{Block, ForkChoice, ForkChoiceError};
@@ -41,19 +42,19 @@ impl ForkChoice {
     /// `load_balances` is called only if the justified checkpoint's balances are not cached. It
     /// returns each validator's weight in that checkpoint's state: 0 if slashed or inactive. If it
     /// fails, nothing changes and the next call tries again.
-    pub fn get_head<E: From<ForkChoiceError>>(
+    pub fn get_head<List: Into<BalanceList>, E: From<ForkChoiceError>>(
         &mut self,
-        load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
+        load_balances: impl FnOnce(Checkpoint) -> Result<List, E>,
     ) -> Result<Head, E> {
         self.get_duty_head(self.get_view_slot(), load_balances)
     }
 
     /// Returns the head that a validator votes for or builds on in `slot`, evaluated at the later
     /// of `slot` and the view slot. It affects no later result. See [`Self::get_head`].
-    pub fn get_duty_head<E: From<ForkChoiceError>>(
+    pub fn get_duty_head<List: Into<BalanceList>, E: From<ForkChoiceError>>(
         &mut self,
         slot: Slot,
-        load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
+        load_balances: impl FnOnce(Checkpoint) -> Result<List, E>,
     ) -> Result<Head, E> {
         let evaluation = self.prepare_evaluation(slot, load_balances)?;
         let is_later = evaluation.slot > self.get_view_slot();
@@ -89,18 +90,18 @@ impl ForkChoice {
     }
 
     /// Returns every live block from the horizon on with its weights, in slot order. See [`Self::get_head`].
-    pub fn dump_tree<E: From<ForkChoiceError>>(
+    pub fn dump_tree<List: Into<BalanceList>, E: From<ForkChoiceError>>(
         &mut self,
-        load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
+        load_balances: impl FnOnce(Checkpoint) -> Result<List, E>,
     ) -> Result<Vec<BlockWeights>, E> {
         Ok(self.dump_newest_blocks(usize::MAX, load_balances)?.1)
     }
 
     /// Returns the number of omitted blocks, and the last `max_count` of [`Self::dump_tree`].
-    pub fn dump_newest_blocks<E: From<ForkChoiceError>>(
+    pub fn dump_newest_blocks<List: Into<BalanceList>, E: From<ForkChoiceError>>(
         &mut self,
         max_count: usize,
-        load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
+        load_balances: impl FnOnce(Checkpoint) -> Result<List, E>,
     ) -> Result<(usize, Vec<BlockWeights>), E> {
         self.prepare_evaluation(self.get_view_slot(), load_balances)?;
         self.flush_weights();
@@ -144,15 +145,16 @@ impl ForkChoice {
         source.epoch.min(epoch.saturating_sub(2))
     }
 
-    fn prepare_evaluation<E: From<ForkChoiceError>>(
+    fn prepare_evaluation<List: Into<BalanceList>, E: From<ForkChoiceError>>(
         &mut self,
         slot: Slot,
-        load_balances: impl FnOnce(Checkpoint) -> Result<Vec<Gwei>, E>,
+        load_balances: impl FnOnce(Checkpoint) -> Result<List, E>,
     ) -> Result<Evaluation, E> {
         let slot = slot.max(self.get_view_slot());
         let epoch = self.parameters.get_epoch(slot);
         let justified = self.get_justified_at(slot);
         let balances = self.balance_cache.get_or_load(justified, load_balances)?;
+        self.balance_cache.remove_before(self.get_justified().epoch.min(justified.epoch));
         let committee_weight = u128::from(balances.total / self.parameters.slots_per_epoch);
         self.votes.latest.set_balances(balances);
         self.votes.latest.apply_deferred_votes();

@@ -40,6 +40,7 @@ mod vote_group;
 mod vote_store;
 mod voters;
 
+pub use balances::BalanceList;
 pub use folding::FoldInterval;
 pub use head::BlockWeights;
 pub use limits::*;

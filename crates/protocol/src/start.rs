@@ -61,6 +61,7 @@ impl MissingAnchor {
             };
             check_descent(anchor, &trusted, get_verified_root)?;
             if anchor.checkpoint == checkpoint {
+                store.keep_anchor(anchor.clone());
                 return Ok(None);
             }
         }

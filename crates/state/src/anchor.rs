@@ -1,6 +1,6 @@
 //! A checkpoint with its block and post-state, from which a node starts, and its file form.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Read, Take, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::*;
 
 use crate::codec::Part;
-use crate::codec::sections::{Format, write_section};
+use crate::codec::sections::{Format, open_slice, write_section};
 use crate::{AnchorError, BeaconState, EncodingError, KeyCounts, Registry};
 
 const ANCHOR_FORMAT: Format = Format { magic: *b"CASANCHR", version: 1 };
@@ -131,7 +131,7 @@ impl Anchor {
 
     /// Returns the checkpoint that either encoding claims. Fails if `bytes` are incomplete.
     pub fn read_checkpoint(bytes: &[u8]) -> Result<Checkpoint, AnchorError> {
-        Ok(Self::read_sections(bytes)?.0)
+        Ok(Self::read_sections(open_slice(bytes))?.0)
     }
 
     /// Like `read_checkpoint`, and checks that checkpoint, block and state hash to each other. Also
@@ -139,41 +139,49 @@ impl Anchor {
     pub fn read_consistent_checkpoint(
         bytes: &[u8],
     ) -> Result<(Checkpoint, Signature), AnchorError> {
-        let (checkpoint, block, state) = Self::read_sections(bytes)?;
+        let (checkpoint, block, state) = Self::read_sections(open_slice(bytes))?;
         check_roots(checkpoint, &block, BeaconState::compute_encoded_root(state)?)?;
         Ok((checkpoint, block.signature))
     }
 
     /// Returns whether `bytes` have public keys, which only a holder of all earlier keys can check.
     pub fn has_keys(bytes: &[u8]) -> Result<bool, AnchorError> {
-        Ok(BeaconState::has_encoded_keys(Self::read_sections(bytes)?.2)?)
+        Ok(BeaconState::has_encoded_keys(Self::read_sections(open_slice(bytes))?.2)?)
     }
 
     /// No hash covers the epoch of the checkpoint. Fails unless it follows from the block's slot, as
     /// it does unless a whole epoch was skipped.
     pub fn check_implied_epoch(bytes: &[u8]) -> Result<(), AnchorError> {
-        let (Checkpoint { epoch, .. }, block, _) = Self::read_sections(bytes)?;
+        let (Checkpoint { epoch, .. }, block, _) = Self::read_sections(open_slice(bytes))?;
         let slot = block.message.slot;
         let is_implied = epoch == slot.div_ceil(SLOTS_PER_EPOCH);
         is_implied.then_some(()).ok_or(AnchorError::UnconfirmedEpoch { slot, epoch })
     }
 
-    fn read_sections(bytes: &[u8]) -> Result<(Checkpoint, SignedBeaconBlock, &[u8]), AnchorError> {
-        let (_, mut reader) = ANCHOR_FORMAT.read_header(bytes)?;
-        let sections = (
+    fn read_sections<Input: Read>(
+        input: Take<Input>,
+    ) -> Result<(Checkpoint, SignedBeaconBlock, Take<Input>), AnchorError> {
+        let (_, mut reader) = ANCHOR_FORMAT.read_header(input)?;
+        Ok((
             reader.read_ssz("checkpoint")?,
             reader.read_ssz("block")?,
-            reader.read_bytes("state")?,
-        );
-        reader.finish()?;
-        Ok(sections)
+            reader.into_section("state")?,
+        ))
     }
 
     /// Reads either encoding, and checks that checkpoint, block and state hash to each other.
     /// `registry` must have the omitted keys, and is shared.
     pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, AnchorError> {
-        let (checkpoint, block, state) = Self::read_sections(bytes)?;
-        let state = Arc::new(BeaconState::decode(state, registry)?);
+        Self::read_from(open_slice(bytes), registry)
+    }
+
+    /// Like `decode`, without holding the encoding in memory.
+    pub fn read_from(
+        input: Take<impl Read>,
+        registry: Option<&Arc<Registry>>,
+    ) -> Result<Self, AnchorError> {
+        let (checkpoint, block, state) = Self::read_sections(input)?;
+        let state = Arc::new(BeaconState::read_from(state, registry)?);
         let anchor = Self { checkpoint, block: Arc::new(block), state };
         check_roots(checkpoint, &anchor.block, anchor.state.compute_root())?;
         Ok(anchor)
@@ -181,9 +189,20 @@ impl Anchor {
 
     /// Reads an anchor file. `verify` must still link it to a trusted checkpoint.
     pub fn load(path: &Path) -> Result<Self, AnchorError> {
-        let bytes =
-            std::fs::read(path).map_err(|cause| AnchorError::Read { path: path.into(), cause })?;
-        Self::decode(&bytes, None)
+        Self::load_with_registry(path, None)
+    }
+
+    /// Like `load`, and shares the keys of `registry`.
+    pub fn load_with_registry(
+        path: &Path,
+        registry: Option<&Arc<Registry>>,
+    ) -> Result<Self, AnchorError> {
+        let wrap_error = |cause| AnchorError::Read { path: path.into(), cause };
+        let mut reader = BufReader::new(std::fs::File::open(path).map_err(wrap_error)?);
+        // A directory fails only when it is read.
+        reader.fill_buf().map_err(wrap_error)?;
+        let length = reader.get_ref().metadata().map_err(wrap_error)?.len();
+        Self::read_from(reader.take(length), registry)
     }
 
     /// Writes an anchor file, with keys, and syncs it.

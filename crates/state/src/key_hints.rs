@@ -5,6 +5,7 @@ use std::path::Path;
 use cassowary_types::{KEY_HINT_BYTES, KeyHint, PublicKey, SignatureScheme, SignerKey};
 use rayon::prelude::*;
 
+use crate::bitmap::Bitmap;
 use crate::fields::EXITED;
 use crate::key_list::CHUNK_KEYS;
 use crate::{BeaconState, KeyList};
@@ -14,26 +15,25 @@ pub type EncodedKeyHints = [[u8; KEY_HINT_BYTES]; CHUNK_KEYS];
 
 pub(crate) struct ChunkHints {
     /// A bit for each key that has a hint.
-    mask: [u64; CHUNK_KEYS / 64],
+    mask: Bitmap<{ CHUNK_KEYS / 64 }>,
     hints: Box<[KeyHint]>,
 }
 
 impl FromIterator<Option<KeyHint>> for ChunkHints {
     fn from_iter<Hints: IntoIterator<Item = Option<KeyHint>>>(hints: Hints) -> Self {
-        let mut mask = [0; CHUNK_KEYS / 64];
-        let hints = (hints.into_iter().enumerate())
-            .filter_map(|(offset, hint)| hint.inspect(|_| mask[offset / 64] |= 1 << (offset % 64)))
-            .collect();
-        Self { mask, hints }
+        let mut mask = Bitmap::EMPTY;
+        let mut present_hints = Vec::with_capacity(CHUNK_KEYS);
+        for (offset, hint) in hints.into_iter().enumerate() {
+            present_hints.extend(hint.inspect(|_| mask.insert(offset)));
+        }
+        // Shrinking the vector in place would leave a gap in the heap after each chunk.
+        Self { mask, hints: present_hints.as_slice().into() }
     }
 }
 
 impl ChunkHints {
     fn get(&self, offset: usize) -> Option<&KeyHint> {
-        let (word, bit) = (self.mask[offset / 64], 1 << (offset % 64));
-        let earlier_count: u32 = self.mask[..offset / 64].iter().map(|it| it.count_ones()).sum();
-        let index = earlier_count + (word & (bit - 1)).count_ones();
-        self.hints.get(index as usize).filter(|_| word & bit != 0)
+        self.hints.get(self.mask.find_index(offset)?)
     }
 }
 

@@ -17,17 +17,11 @@ const CHUNK_HEIGHT: usize = CHUNK_KEYS.ilog2() as usize;
 /// The keys of a full piece of a state.
 const GROUP_KEYS: usize = 8192;
 const GROUP_CHUNKS: usize = GROUP_KEYS / CHUNK_KEYS;
+/// The keys of one hash table. They fill it to its limit of seven eighths.
+const INDEXED_KEYS: usize = 7168;
 
 /// Keyed, because the sender of a transfer chooses the bytes of an account's key.
 static KEY_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-
-/// Values that derive from `GROUP_KEYS` consecutive keys, which no append changes.
-#[derive(Default)]
-struct Group {
-    root: OnceLock<Root>,
-    /// Offsets into the group, by the hash of their key.
-    offsets: OnceLock<HashTable<u16>>,
-}
 
 /// Indexing panics past the end, like a slice.
 #[derive(Clone, Default)]
@@ -37,7 +31,9 @@ pub struct KeyList {
     /// One for each chunk, and replaced whenever its keys change.
     pub(crate) hints: Vec<Arc<OnceLock<ChunkHints>>>,
     /// One for each full group.
-    groups: Vec<Arc<Group>>,
+    group_roots: Vec<Arc<OnceLock<Root>>>,
+    /// For each `INDEXED_KEYS` keys, their offsets by their hash.
+    indices: Vec<Arc<OnceLock<HashTable<u16>>>>,
 }
 
 impl KeyList {
@@ -76,13 +72,12 @@ impl KeyList {
         self.iter().copied().collect()
     }
 
-    /// Returns the index of `key`. The first call indexes the list, with 6 bytes for each key, for
+    /// Returns the index of `key`. The first call indexes the list, with 3.4 bytes for each key, for
     /// every list that shares those keys.
     pub fn find(&self, key: &PublicKey) -> Option<usize> {
         let hash = KEY_HASHER.hash_one(key);
-        let find_in_group = |(group_index, group): (usize, &Arc<Group>)| {
-            let start = group_index * GROUP_KEYS;
-            let offsets = group.offsets.get_or_init(|| self.index_group(start));
+        let find_in_index = |(index, start): (&Arc<OnceLock<_>>, usize)| {
+            let offsets = index.get_or_init(|| self.build_index(start));
             let offset = offsets.find(hash, |offset| self[start + usize::from(*offset)] == *key)?;
             Some(start + usize::from(*offset))
         };
@@ -90,15 +85,18 @@ impl KeyList {
             let is_match = |it: &PublicKey| it.0[..8] == key.0[..8] && it == key;
             Some(chunk_index * CHUNK_KEYS + self.get_chunk(chunk_index).iter().position(is_match)?)
         };
-        (self.groups.iter().enumerate().find_map(find_in_group)).or_else(|| {
-            (self.groups.len() * GROUP_CHUNKS..self.chunks.len()).find_map(find_in_chunk)
-        })
+        (self.indices.iter().zip((0..).step_by(INDEXED_KEYS)).find_map(find_in_index)).or_else(
+            || {
+                (self.indices.len() * INDEXED_KEYS / CHUNK_KEYS..self.chunks.len())
+                    .find_map(find_in_chunk)
+            },
+        )
     }
 
-    fn index_group(&self, start: usize) -> HashTable<u16> {
+    fn build_index(&self, start: usize) -> HashTable<u16> {
         let hash_key = |offset: &u16| KEY_HASHER.hash_one(self[start + usize::from(*offset)]);
-        let mut offsets = HashTable::with_capacity(GROUP_KEYS);
-        for offset in 0..GROUP_KEYS as u16 {
+        let mut offsets = HashTable::with_capacity(INDEXED_KEYS);
+        for offset in 0..INDEXED_KEYS as u16 {
             offsets.insert_unique(hash_key(&offset), offset, hash_key);
         }
         offsets
@@ -118,7 +116,8 @@ impl KeyList {
             length: full_length,
             chunks: self.chunks[..length / CHUNK_KEYS].to_vec(),
             hints: self.hints[..length / CHUNK_KEYS].to_vec(),
-            groups: self.groups[..length / GROUP_KEYS].to_vec(),
+            group_roots: self.group_roots[..length / GROUP_KEYS].to_vec(),
+            indices: self.indices[..length / INDEXED_KEYS].to_vec(),
         };
         prefix.extend((full_length..length).map(|index| self[index]));
         prefix
@@ -164,8 +163,9 @@ impl KeyList {
     pub(crate) fn compute_piece_roots(&self, layout: ListLayout) -> Vec<Root> {
         let get_piece_root = |index| {
             let compute_root = || self.compute_group_root(index, layout.get_piece_height());
-            let group = self.groups.get(index);
-            group.map_or_else(compute_root, |group| *group.root.get_or_init(compute_root))
+            self.group_roots
+                .get(index)
+                .map_or_else(compute_root, |root| *root.get_or_init(compute_root))
         };
         (0..self.length.div_ceil(GROUP_KEYS)).map(get_piece_root).collect()
     }
@@ -192,7 +192,8 @@ impl Extend<PublicKey> for KeyList {
                 self.length += 1;
             }
         }
-        self.groups.resize_with(self.length / GROUP_KEYS, Arc::default);
+        self.group_roots.resize_with(self.length / GROUP_KEYS, Arc::default);
+        self.indices.resize_with(self.length / INDEXED_KEYS, Arc::default);
     }
 }
 
@@ -235,7 +236,7 @@ mod tests {
         let list = KeyList::from_iter((0..17_000).map(create_key));
         list.compute_root(VALIDATOR_KEYS);
         assert_eq!(list.find(&create_key(17_000)), None);
-        for length in [0, 1, 255, 256, 257, 8191, 8192, 8193, 16_383, 17_000] {
+        for length in [0, 1, 255, 256, 257, 7167, 7168, 8191, 8192, 8193, 16_383, 17_000] {
             let mut branch = list.copy_prefix(length);
             assert_eq!(branch.find(&create_key(length)), None);
             branch.extend((20_000..20_002).map(create_key));

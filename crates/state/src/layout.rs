@@ -26,6 +26,8 @@ pub struct ListLayout {
     /// The maximum item count, a power of two.
     limit: usize,
     is_vector: bool,
+    /// Whether its chunks are compressed in memory, which makes a read of one item several times slower.
+    is_compressible: bool,
 }
 
 pub const COLUMN_COUNT: usize = 9;
@@ -33,9 +35,9 @@ pub const LEDGER_COLUMN_COUNT: usize = 9;
 /// In the order of `LedgerColumns::as_trees`.
 pub const LEDGER_COLUMN_LAYOUTS: [ListLayout; LEDGER_COLUMN_COUNT] = [
     ListLayout::for_column::<AccountRow>(MAX_LIST_LENGTH),
-    ListLayout::for_column::<u16>(MAX_LIST_LENGTH),
-    ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
-    ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
+    ListLayout::for_compressible_column::<u16>(MAX_LIST_LENGTH),
+    ListLayout::for_compressible_column::<u32>(MAX_LIST_LENGTH),
+    ListLayout::for_compressible_column::<u32>(MAX_LIST_LENGTH),
     ListLayout::for_column::<SlashingRow>(MAX_LIST_LENGTH),
     ListLayout::for_column::<DepositRow>(MAX_LIST_LENGTH),
     ListLayout::for_column::<u64>(MAX_LIST_LENGTH),
@@ -43,7 +45,7 @@ pub const LEDGER_COLUMN_LAYOUTS: [ListLayout; LEDGER_COLUMN_COUNT] = [
     ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
 ];
 pub const BLOCK_ROOTS: ListLayout =
-    ListLayout { kind: ItemKind::Packed(32), limit: SLOTS_PER_PERIOD as usize, is_vector: true };
+    ListLayout { is_vector: true, ..ListLayout::for_column::<Root>(SLOTS_PER_PERIOD as usize) };
 pub const PARTICIPATION: ListLayout = ListLayout::for_column::<u64>(1 << 16);
 pub const SUMMARIES: ListLayout = ListLayout::new(ItemKind::PeriodSummary, MAX_PERIOD_COUNT);
 pub const VALIDATOR_KEYS: ListLayout = ListLayout::new(ItemKind::PublicKey, MAX_VALIDATOR_COUNT);
@@ -56,14 +58,14 @@ pub fn get_column_layouts(has_ledger: bool) -> [ListLayout; COLUMN_COUNT] {
     let limit = if has_ledger { MAX_LIST_LENGTH } else { MAX_VALIDATOR_COUNT };
     [
         BLOCK_ROOTS,
-        ListLayout::for_column::<u64>(limit),
+        ListLayout::for_compressible_column::<u64>(limit),
         ListLayout::for_column::<u16>(limit),
         ListLayout::for_column::<u8>(limit),
         ListLayout::for_column::<u32>(limit),
         PARTICIPATION,
         PARTICIPATION,
         ListLayout::for_column::<u32>(limit),
-        ListLayout::for_column::<u32>(limit),
+        ListLayout::for_compressible_column::<u32>(limit),
     ]
 }
 
@@ -95,11 +97,20 @@ pub fn compute_keys_root(keys: &[PublicKey], height: usize) -> Root {
 
 impl ListLayout {
     const fn new(kind: ItemKind, limit: usize) -> Self {
-        Self { kind, limit, is_vector: false }
+        Self { kind, limit, is_vector: false, is_compressible: false }
     }
 
     pub const fn for_column<Item>(limit: usize) -> Self {
         Self::new(ItemKind::Packed(size_of::<Item>()), limit)
+    }
+
+    const fn for_compressible_column<Item>(limit: usize) -> Self {
+        assert!(size_of::<Item>() <= size_of::<u64>());
+        Self { is_compressible: true, ..Self::for_column::<Item>(limit) }
+    }
+
+    pub fn is_compressible(&self) -> bool {
+        self.is_compressible
     }
 
     pub fn get_item_bytes(&self) -> usize {

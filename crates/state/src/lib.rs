@@ -6,6 +6,7 @@
 
 mod aggregate_batch;
 mod anchor;
+mod bitmap;
 #[cfg(feature = "testing")]
 mod chain_builder;
 mod codec;

@@ -107,10 +107,20 @@ impl Registry {
         validator_keys: impl IntoIterator<Item = PublicKey>,
         builder_keys: impl IntoIterator<Item = PublicKey>,
     ) -> Self {
-        let (mut validators, mut builders) = (self.validators.clone(), self.builders.clone());
+        Arc::new(self.copy_prefix(self.get_counts())).into_extended(validator_keys, builder_keys)
+    }
+
+    /// Like `extend`, and copies no list of chunks unless `self` is shared.
+    pub fn into_extended(
+        self: Arc<Self>,
+        validator_keys: impl IntoIterator<Item = PublicKey>,
+        builder_keys: impl IntoIterator<Item = PublicKey>,
+    ) -> Self {
+        let Self { mut validators, mut builders, caches, .. } =
+            Arc::try_unwrap(self).unwrap_or_else(|shared| shared.copy_prefix(shared.get_counts()));
         validators.extend(validator_keys);
         builders.extend(builder_keys);
-        Self::new(validators, builders, self.caches.clone())
+        Self::new(validators, builders, caches)
     }
 
     /// Returns the registry of the first `counts` keys, or `None` if it has fewer.

@@ -42,9 +42,11 @@ impl StakeIndex {
     pub fn new(effective_balances: &Column<u16>) -> Self {
         let mut total_weight = 0;
         let mut group_ends = Vec::with_capacity(effective_balances.len().div_ceil(GROUP_SIZE));
-        for group in effective_balances.iter_chunks().flat_map(|chunk| chunk.chunks(GROUP_SIZE)) {
-            total_weight += u64::from(group.iter().copied().map(u32::from).sum::<u32>());
-            group_ends.push(total_weight);
+        for chunk in effective_balances.iter_chunks() {
+            for group in chunk.chunks(GROUP_SIZE) {
+                total_weight += u64::from(group.iter().copied().map(u32::from).sum::<u32>());
+                group_ends.push(total_weight);
+            }
         }
         Self(group_ends)
     }

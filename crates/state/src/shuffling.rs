@@ -23,11 +23,13 @@ type Members = Arc<OnceLock<Vec<ValidatorIndex>>>;
 /// Lazily computed values by shuffling identifier, most recently used first. A thread that computes
 /// one blocks only those that need the same value.
 #[derive(Default)]
-pub struct ShufflingCache<T>(Mutex<VecDeque<(Root, Arc<OnceLock<T>>)>>);
+pub struct ShufflingCache<T>(Mutex<VecDeque<CacheEntry<T>>>);
+
+type CacheEntry<T> = ((Epoch, Root), Arc<OnceLock<T>>);
 
 impl<T> ShufflingCache<T> {
-    pub fn get_or_insert(&self, id: Root) -> Arc<OnceLock<T>> {
-        let mut entries = self.0.lock();
+    pub fn get_or_insert(&self, shuffling: &Shuffling) -> Arc<OnceLock<T>> {
+        let (id, mut entries) = ((shuffling.epoch, shuffling.id), self.0.lock());
         let index = entries.iter().position(|(entry_id, _)| *entry_id == id);
         let value = index.and_then(|index| entries.remove(index)).unwrap_or_default().1;
         entries.truncate(MAX_CACHED_SHUFFLING_COUNT - 1);
@@ -36,7 +38,14 @@ impl<T> ShufflingCache<T> {
     }
 
     fn contains(&self, id: Root) -> bool {
-        self.0.lock().iter().any(|(entry_id, _)| *entry_id == id)
+        self.0.lock().iter().any(|((_, entry_id), _)| *entry_id == id)
+    }
+}
+
+impl Registry {
+    /// Frees the cached committees of the epochs before `epoch`.
+    pub fn remove_shufflings_before(&self, epoch: Epoch) {
+        self.caches.shufflings.0.lock().retain(|((entry_epoch, _), _)| *entry_epoch >= epoch);
     }
 }
 
@@ -98,7 +107,7 @@ impl Shuffling {
 
     /// Uses only `slot % SLOTS_PER_EPOCH`.
     pub fn get_committee(&self, slot: Slot) -> Committee {
-        let members = self.registry.caches.shufflings.get_or_insert(self.id);
+        let members = self.registry.caches.shufflings.get_or_insert(self);
         members.get_or_init(|| self.compute_members());
         Committee { members, range: self.get_member_range(slot) }
     }
@@ -106,7 +115,7 @@ impl Shuffling {
     /// Returns the work that `get_committee` would do, for another thread. The order of the cache
     /// changes now, and so does not depend on that thread.
     pub(crate) fn create_shuffle_task(self) -> impl FnOnce() + Send {
-        let members = self.registry.caches.shufflings.get_or_insert(self.id);
+        let members = self.registry.caches.shufflings.get_or_insert(&self);
         move || _ = members.get_or_init(|| self.compute_members())
     }
 
@@ -185,7 +194,7 @@ impl ShufflingTable {
                 && (0..exited_count).step_by(step).all(|start| {
                     let [left, right] = [queue, exit_indices]
                         .map(|it| it.get_run(start, step.min(exited_count - start)));
-                    std::ptr::eq(left, right) || left == right
+                    std::ptr::eq(&*left, &*right) || left == right
                 })
         };
         let queue_index = self.0.iter().position(has_same_exits).unwrap_or_else(|| {

@@ -201,10 +201,14 @@ impl BeaconState {
 
     /// Returns each validator's effective balance, 0 if it is slashed or not active.
     pub fn compute_vote_weights(&self) -> Vec<Gwei> {
+        let increments = self.compute_vote_increments().into_iter();
+        increments.map(|count| u64::from(count) * GWEI_PER_INCREMENT).collect()
+    }
+
+    /// Returns `compute_vote_weights` in increments.
+    pub fn compute_vote_increments(&self) -> Vec<u16> {
         let mut weights = Vec::with_capacity(self.get_validator_count());
-        for chunk in self.columns.effective_balances.iter_chunks() {
-            weights.extend(chunk.iter().map(|weight| u64::from(*weight) * GWEI_PER_INCREMENT));
-        }
+        self.columns.effective_balances.iter_chunks().for_each(|it| weights.extend_from_slice(&it));
         self.iter_slashed_indices().for_each(|index| weights[index] = 0);
         weights
     }
@@ -213,8 +217,10 @@ impl BeaconState {
         let chunks = self.columns.validator_flags.iter_chunks();
         ((0..).step_by(Column::<u8>::CHUNK_ITEMS).zip(chunks))
             .filter(|(_, flags)| flags.iter().fold(0, |union, flags| union | flags) & SLASHED != 0)
-            .flat_map(|(start, flags)| (start..).zip(flags))
-            .filter_map(|(index, flags)| (flags & SLASHED != 0).then_some(index))
+            .flat_map(|(start, flags)| {
+                (start..start + flags.len())
+                    .filter(move |index| flags[index - start] & SLASHED != 0)
+            })
     }
 
     pub(crate) fn add_validator_flags(&mut self, index: usize, flags: u8) {

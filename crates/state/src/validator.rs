@@ -164,8 +164,9 @@ impl BeaconState {
             indices.iter().copied().filter(has_flag)
         };
         let exits = (columns.exit_indices.iter_chunks().zip(columns.exit_epochs.iter_chunks()))
-            .flat_map(|(indices, epochs)| indices.iter().zip(epochs))
-            .map(|(index, epoch)| (u64::from(*index), u64::from(*epoch)));
+            .flat_map(|(indices, epochs)| {
+                (0..epochs.len()).map(move |it| (u64::from(indices[it]), u64::from(epochs[it])))
+            });
         let exit_epochs = find_epochs(iter_flagged(EXIT_INITIATED), exits);
         let slashings = ledger.iter().flat_map(|ledger| ledger.columns.slashings.iter());
         let slashing_epochs =

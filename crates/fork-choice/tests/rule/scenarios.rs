@@ -365,9 +365,9 @@ fn a_stall_in_finality_and_a_flood_of_expired_votes_regenerate_no_old_committee(
 fn balances_are_loaded_once_and_a_failed_load_is_retried() {
     let mut fork_choice = Scenario::new().fork_choice;
     let error = ForkChoiceError::ZeroSlotsPerEpoch;
-    assert_eq!(fork_choice.get_head(|_| Err(error)), Err(error));
+    assert_eq!(fork_choice.get_head(|_| Err::<Vec<_>, _>(error)), Err(error));
     let head = fork_choice.get_head(|_| Ok::<_, ForkChoiceError>(vec![1])).unwrap();
-    assert_eq!(fork_choice.get_duty_head(Slot::MAX, |_| Err(error)), Ok(head));
+    assert_eq!(fork_choice.get_duty_head(Slot::MAX, |_| Err::<Vec<_>, _>(error)), Ok(head));
 }
 
 #[test]

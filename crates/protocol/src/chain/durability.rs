@@ -144,6 +144,8 @@ impl Chain {
         self.states.cache.pin(Pin::Finalized, checkpoint.root, anchor.state.clone());
         self.tree.remove_ancestors(checkpoint.root);
         self.states.cache.retain(|root| self.tree.get(root).is_some());
+        // The vote window starts after the finalized epoch.
+        self.registry.remove_shufflings_before(checkpoint.epoch + 1);
         self.fork_choice.take_pruned_blocks();
         // A pruned block may have been the one with the highest finalized checkpoint.
         let held_checkpoints = self.tree.iter_from(0).map(|held| held.get_context().finalized);

@@ -3,7 +3,7 @@
 use cassowary_types::Slot;
 use cassowary_types::memory::PoolLimit;
 
-/// Bytes of the cached states, counting shared data once and the keys not at all. It grows in
+/// Bytes that the cached states add to the oldest one, counting shared data once. It grows in
 /// proportion to a registry beyond `MAX_VALIDATOR_COUNT`.
 pub const MAX_STATE_CACHE_BYTES: usize = 48 * 1024 * 1024;
 /// The pinned states stay in any case.

@@ -99,13 +99,14 @@ impl StateCache {
         self.entries.len()
     }
 
+    /// Returns the bytes that the states add to the oldest one, which no eviction could free.
     pub fn compute_bytes(&mut self) -> usize {
-        let mut previous_state = None;
-        let mut total_bytes = 0;
-        for Entry { state, unshared_bytes, .. } in &mut self.entries {
+        let Some((oldest, entries)) = self.entries.split_first_mut() else { return 0 };
+        let (mut previous_state, mut total_bytes) = (&*oldest.state, 0);
+        for Entry { state, unshared_bytes, .. } in entries {
             total_bytes += *unshared_bytes
-                .get_or_insert_with(|| state.estimate_unshared_bytes(previous_state));
-            previous_state = Some(&**state);
+                .get_or_insert_with(|| state.estimate_unshared_bytes(Some(previous_state)));
+            previous_state = state;
         }
         total_bytes
     }
@@ -135,5 +136,28 @@ impl StateCache {
         if let Some(entry) = self.entries.get_mut(index) {
             entry.unshared_bytes = None;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::{GenesisOptions, process_slots};
+
+    use super::*;
+    use crate::chain::limits::MAX_STATE_CACHE_BYTES;
+
+    #[test]
+    fn state_that_exceeds_the_pool_by_itself_does_not_evict_its_descendants() {
+        let parameters = Some(Default::default());
+        let options = GenesisOptions { parameters, account_count: 640_000, ..Default::default() };
+        let (config, genesis) = options.create_genesis().unwrap();
+        assert!(genesis.state.estimate_unshared_bytes(None) > MAX_STATE_CACHE_BYTES);
+        let (mut cache, mut state) = (StateCache::default(), BeaconState::clone(&genesis.state));
+        cache.pin(Pin::Finalized, Root::ZERO, genesis.state);
+        for slot in [32, 64, 96] {
+            process_slots(&mut state, slot, &config).unwrap();
+            cache.insert(Root::ZERO, state.clone().into());
+        }
+        assert_eq!(cache.get_state_count(), 4);
     }
 }

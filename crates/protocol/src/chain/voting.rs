@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use cassowary_fork_choice::{
-    self as fork_choice, AnchorBlock, BlockWeights, ForkChoice, ForkChoiceError, SpillOptions,
-    SpillStore, Vote,
+    self as fork_choice, AnchorBlock, BalanceList, BlockWeights, ForkChoice, ForkChoiceError,
+    SpillOptions, SpillStore, Vote,
 };
-use cassowary_state::Shuffling;
+use cassowary_state::{GWEI_PER_INCREMENT, Shuffling};
 use cassowary_storage::StorageError;
 use cassowary_types::{
-    Attestation, Checkpoint, Gwei, Head, PayloadAttestation, PositionSet, Root, Slot,
-    ValidatorIndex, get_epoch,
+    Attestation, Checkpoint, Head, PayloadAttestation, PositionSet, Root, Slot, ValidatorIndex,
+    get_epoch,
 };
 
 use super::limits::MAX_OVERDUE_BLOCKS;
@@ -65,10 +65,11 @@ pub fn load_weights(
     states: &mut States,
     tree: &BlockTree,
     checkpoint: Checkpoint,
-) -> Result<Vec<Gwei>, LookupError> {
+) -> Result<BalanceList, LookupError> {
     let block = tree.get(checkpoint.root).or_else(|| tree.iter_from(0).next());
     let root = block.map_or(checkpoint.root, |block| block.root);
-    Ok(states.load(tree, root, 0, Origin::Local)?.compute_vote_weights())
+    let multiples = states.load(tree, root, 0, Origin::Local)?.compute_vote_increments();
+    Ok(BalanceList::Scaled { unit: GWEI_PER_INCREMENT, multiples })
 }
 
 impl Chain {

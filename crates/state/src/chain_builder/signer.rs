@@ -80,7 +80,7 @@ impl ChainBuilder {
     }
 
     fn get_key_sum(&self, shuffling: &Shuffling, slot: Slot) -> StandInKeySum {
-        let sums = self.key_sums.get_or_insert(shuffling.get_id());
+        let sums = self.key_sums.get_or_insert(shuffling);
         sums.get_or_init(|| self.compute_key_sums(shuffling))[(slot % SLOTS_PER_EPOCH) as usize]
     }
 

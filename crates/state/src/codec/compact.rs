@@ -1,10 +1,11 @@
 //! The stored form of a state. It omits all-zero chunks and, optionally, a prefix of the keys.
 
+use std::io::{Read, Take};
 use std::sync::Arc;
 
 use cassowary_types::{Encode, PublicKey, Role, Root};
 
-use super::sections::{Format, SectionReader, write_section};
+use super::sections::{Format, SectionReader, open_slice, read_section_part, write_section};
 use super::{LEDGER_FORMAT_VERSION, ListContents, Lists, StateHead};
 use crate::column::{CHUNK_BYTES, ChunkTree, is_all_zero};
 use crate::layout::*;
@@ -18,6 +19,8 @@ const BUILDER_COLUMN: usize = COLUMN_COUNT + LEDGER_COLUMN_COUNT - 1;
 /// The chunks, and the keys, of a part of about 256 KiB.
 const PART_CHUNKS: usize = 64;
 const PART_KEYS: usize = 5120;
+/// The name of a section of keys in errors.
+const KEY_LIST: &str = "key list";
 
 /// A consecutive range of the encoding.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +63,15 @@ impl BeaconState {
         self.list_parts(omitted).iter().for_each(|part| self.encode_part(part, output));
     }
 
+    /// Yields `encode_omitting_keys` in parts of bounded size.
+    pub fn iter_encoded_parts(&self, omitted: KeyCounts) -> impl Iterator<Item = Vec<u8>> {
+        self.list_parts(omitted).into_iter().map(|part| {
+            let mut output = Vec::new();
+            self.encode_part(&part, &mut output);
+            output
+        })
+    }
+
     fn get_key_list(&self, role: Option<Role>) -> Option<&KeyList> {
         match role {
             Some(role) => Some(self.registry.get_keys(role)),
@@ -71,7 +83,7 @@ impl BeaconState {
     pub(crate) fn list_parts(&self, omitted: KeyCounts) -> Vec<Part> {
         let mut parts = vec![Part::Head];
         for (tree_index, tree) in self.iter_trees().enumerate() {
-            let starts = (0..tree.iter_chunk_bytes().count().max(1)).step_by(PART_CHUNKS);
+            let starts = (0..tree.get_chunk_count().max(1)).step_by(PART_CHUNKS);
             parts.extend(starts.map(|start| Part::Chunks { tree_index, start }));
         }
         parts.push(Part::LedgerFields);
@@ -127,30 +139,40 @@ impl BeaconState {
     /// and is shared. The encoding has no checksum: compare the state's root with a trusted one before
     /// using it.
     pub fn decode(bytes: &[u8], registry: Option<&Arc<Registry>>) -> Result<Self, EncodingError> {
-        Self::decode_with(bytes, registry, |_| {})
+        Self::read_from(open_slice(bytes), registry)
+    }
+
+    /// Like `decode`, without holding the encoding in memory.
+    pub fn read_from(
+        input: Take<impl Read>,
+        registry: Option<&Arc<Registry>>,
+    ) -> Result<Self, EncodingError> {
+        Self::decode_with(input, registry, |_| {})
     }
 
     /// Like `decode`, after `transform` has changed the items of the lists.
     pub(super) fn decode_with(
-        bytes: &[u8],
+        input: Take<impl Read>,
         registry: Option<&Arc<Registry>>,
         transform: impl FnOnce(&mut ListContents),
     ) -> Result<Self, EncodingError> {
-        let mut sections = read_sections(bytes)?;
+        let known_counts = registry.map(|known| known.get_counts()).unwrap_or_default();
+        let mut sections = read_sections(input, known_counts.validators)?;
         transform(&mut sections.lists);
         let registry = sections.restore_registry(registry)?;
         sections.head.assemble_state(sections.lists, registry)
     }
 
     /// Returns whether the encoding `bytes` has any keys, which `compute_encoded_root` does not cover.
-    pub(crate) fn has_encoded_keys(bytes: &[u8]) -> Result<bool, EncodingError> {
-        let Sections { validator_bytes, builder_bytes, .. } = read_sections(bytes)?;
-        Ok(!validator_bytes.is_empty() || !builder_bytes.is_empty())
+    pub(crate) fn has_encoded_keys(input: Take<&[u8]>) -> Result<bool, EncodingError> {
+        let Sections { encoded_validator_count, builder_bytes, .. } =
+            read_sections(input, usize::MAX)?;
+        Ok(encoded_validator_count > 0 || !builder_bytes.is_empty())
     }
 
     /// Returns the root of the state in any encoding, for which it needs no keys.
-    pub(crate) fn compute_encoded_root(bytes: &[u8]) -> Result<Root, EncodingError> {
-        let Sections { registry_root, head, lists, .. } = read_sections(bytes)?;
+    pub(crate) fn compute_encoded_root(input: Take<&[u8]>) -> Result<Root, EncodingError> {
+        let Sections { registry_root, head, lists, .. } = read_sections(input, usize::MAX)?;
         let roots = Lists {
             columns: lists.columns.iter().map(ChunkTree::get_root).collect(),
             summaries: compute_summaries_root(&lists.summaries),
@@ -160,18 +182,19 @@ impl BeaconState {
     }
 }
 
-struct Sections<'a> {
+struct Sections {
     registry_root: Root,
     head: StateHead,
     lists: ListContents,
-    /// The keys that are not omitted.
-    validator_bytes: &'a [u8],
-    builder_bytes: &'a [u8],
+    /// The keys that are not omitted, and in parts those of them that the reader lacks.
+    encoded_validator_count: usize,
+    new_validator_keys: Vec<Vec<PublicKey>>,
+    builder_bytes: Vec<u8>,
 }
 
-impl Sections<'_> {
+impl Sections {
     fn restore_registry(
-        &self,
+        &mut self,
         known: Option<&Arc<Registry>>,
     ) -> Result<Arc<Registry>, EncodingError> {
         let has_ledger = self.head.ledger.is_some();
@@ -179,7 +202,7 @@ impl Sections<'_> {
         let validators = get_length(VALIDATOR_COLUMN).unwrap_or(0);
         let builders = match (get_length(BUILDER_COLUMN), known) {
             (Some(count), _) => count,
-            (None, Some(known)) if self.validator_bytes.is_empty() => known
+            (None, Some(known)) if self.encoded_validator_count == 0 => known
                 .find_genesis_builder_count(validators, self.registry_root)
                 .ok_or(EncodingError::WrongNetwork {
                     actual: self.registry_root,
@@ -189,14 +212,16 @@ impl Sections<'_> {
         };
         let counts = KeyCounts { validators, builders };
         if !has_ledger && !counts.fits_genesis() {
-            return Err(EncodingError::Malformed("key list"));
+            return Err(EncodingError::Malformed(KEY_LIST));
         }
         let known_counts = known.map(|known| known.get_counts()).unwrap_or_default();
+        let builder_keys = decode_keys(&self.builder_bytes);
+        let skipped_count = count_known_keys(builder_keys.len(), builders, known_counts.builders)?;
         let registry = Registry::complete(
             known,
             counts,
-            skip_known_keys(self.validator_bytes, validators, known_counts.validators)?,
-            skip_known_keys(self.builder_bytes, builders, known_counts.builders)?,
+            std::mem::take(&mut self.new_validator_keys).into_iter().flatten(),
+            builder_keys.skip(skipped_count),
         );
         let expected = if has_ledger { registry.get_ledger_root() } else { registry.get_root() };
         match self.registry_root == expected {
@@ -206,34 +231,55 @@ impl Sections<'_> {
     }
 }
 
-/// `bytes` has the last of `count` keys. Yields those after the first `known_count`.
-fn skip_known_keys(
-    bytes: &[u8],
+/// Returns how many of the `encoded_count` keys at the end of a list of `count` are among its first `known_count`.
+fn count_known_keys(
+    encoded_count: usize,
     count: usize,
     known_count: usize,
-) -> Result<impl Iterator<Item = PublicKey>, EncodingError> {
+) -> Result<usize, EncodingError> {
     let omitted_count =
-        count.checked_sub(bytes.len() / KEY_BYTES).ok_or(EncodingError::Malformed("key list"))?;
-    let skipped_count = known_count.checked_sub(omitted_count).ok_or(EncodingError::MissingKeys)?;
-    Ok(decode_keys(bytes).skip(skipped_count))
+        count.checked_sub(encoded_count).ok_or(EncodingError::Malformed(KEY_LIST))?;
+    known_count.checked_sub(omitted_count).ok_or(EncodingError::MissingKeys)
 }
 
-fn read_sections(bytes: &[u8]) -> Result<Sections<'_>, EncodingError> {
-    let (version, mut reader) = STATE_FORMAT.read_header(bytes)?;
+fn read_sections(
+    input: Take<impl Read>,
+    known_validator_count: usize,
+) -> Result<Sections, EncodingError> {
+    let (version, mut reader) = STATE_FORMAT.read_header(input)?;
     let has_ledger = version == LEDGER_FORMAT_VERSION;
     let registry_root: Root = reader.read_ssz("genesis_validators_root")?;
     let fields = reader.read_ssz("state fields")?;
     let summaries = reader.read_ssz("historical_summaries")?;
     let columns = iter_column_layouts(has_ledger).map(|layout| read_column(&mut reader, layout));
-    let columns = columns.collect::<Result<_, _>>()?;
+    let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
     let ledger = has_ledger.then(|| reader.read_ssz("ledger fields")).transpose()?;
-    let account_bytes = if has_ledger { read_key_bytes(&mut reader)? } else { &[] };
-    let (validator_bytes, builder_bytes) =
-        (read_key_bytes(&mut reader)?, read_key_bytes(&mut reader)?);
+    let mut account_keys = KeyList::default();
+    if has_ledger {
+        let section = open_key_section(&mut reader)?;
+        visit_key_parts(section, |bytes| account_keys.extend(decode_keys(bytes)))?;
+    }
+    let (section, mut new_validator_keys) = (open_key_section(&mut reader)?, Vec::new());
+    let encoded_validator_count = section.limit() as usize / KEY_BYTES;
+    let count = columns.get(VALIDATOR_COLUMN).map_or(0, ChunkTree::len);
+    let mut skipped_count =
+        count_known_keys(encoded_validator_count, count, known_validator_count)?;
+    visit_key_parts(section, |bytes| {
+        new_validator_keys.push(Vec::from_iter(decode_keys(bytes).skip(skipped_count)));
+        skipped_count = skipped_count.saturating_sub(PART_KEYS);
+    })?;
+    let builder_bytes =
+        read_section_part(&mut open_key_section(&mut reader)?, usize::MAX, KEY_LIST)?;
     reader.finish()?;
-    let lists = Lists { columns, summaries, account_keys: decode_keys(account_bytes).collect() };
-    let head = StateHead { fields, ledger };
-    Ok(Sections { registry_root, head, lists, validator_bytes, builder_bytes })
+    let (head, lists) = (StateHead { fields, ledger }, Lists { columns, summaries, account_keys });
+    Ok(Sections {
+        registry_root,
+        head,
+        lists,
+        encoded_validator_count,
+        new_validator_keys,
+        builder_bytes,
+    })
 }
 
 /// Writes the item count, then one section per chunk, which is empty for an all-zero chunk.
@@ -241,13 +287,16 @@ fn write_column_part(output: &mut Vec<u8>, tree: &ChunkTree, start: usize) {
     if start == 0 {
         write_section(output, |output| (tree.len() as u32).ssz_append(output));
     }
-    for bytes in tree.iter_chunk_bytes().skip(start).take(PART_CHUNKS) {
-        let bytes = if is_all_zero(bytes) { &[] } else { bytes };
+    for bytes in tree.iter_chunk_bytes(start).take(PART_CHUNKS) {
+        let bytes = if is_all_zero(&bytes) { &[] } else { &*bytes };
         write_section(output, |output| output.extend_from_slice(bytes));
     }
 }
 
-fn read_column(reader: &mut SectionReader, layout: ListLayout) -> Result<ChunkTree, EncodingError> {
+fn read_column(
+    reader: &mut SectionReader<impl Read>,
+    layout: ListLayout,
+) -> Result<ChunkTree, EncodingError> {
     let length = reader.read_ssz::<u32>("column length")? as usize;
     let byte_count = length.saturating_mul(layout.get_item_bytes());
     if !layout.is_valid_length(length) || !reader.may_hold_sections(byte_count / CHUNK_BYTES) {
@@ -259,16 +308,26 @@ fn read_column(reader: &mut SectionReader, layout: ListLayout) -> Result<ChunkTr
         if ![0, CHUNK_BYTES.min(byte_count.saturating_sub(offset))].contains(&bytes.len()) {
             return Err(EncodingError::Malformed("column chunk"));
         }
-        tree.fill_chunks(chunk_index, bytes);
+        tree.fill_chunks(chunk_index, &bytes);
     }
     Ok(tree)
 }
 
-fn read_key_bytes<'a>(reader: &mut SectionReader<'a>) -> Result<&'a [u8], EncodingError> {
-    let bytes = reader.read_bytes("key list")?;
-    bytes
-        .len()
-        .is_multiple_of(KEY_BYTES)
-        .then_some(bytes)
-        .ok_or(EncodingError::Malformed("key list"))
+fn open_key_section(
+    reader: &mut SectionReader<impl Read>,
+) -> Result<Take<impl Read>, EncodingError> {
+    Some(reader.open_section(KEY_LIST)?)
+        .filter(|section| section.limit().is_multiple_of(KEY_BYTES as u64))
+        .ok_or(EncodingError::Malformed(KEY_LIST))
+}
+
+/// Calls `visit` with the bytes of `PART_KEYS` keys at a time.
+fn visit_key_parts(
+    mut section: Take<impl Read>,
+    mut visit: impl FnMut(&[u8]),
+) -> Result<(), EncodingError> {
+    while section.limit() > 0 {
+        visit(&read_section_part(&mut section, PART_KEYS * KEY_BYTES, KEY_LIST)?);
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use super::sections::open_slice;
 use super::split_columns;
 use crate::column::ChunkTree;
 use crate::fields::Columns;
@@ -42,7 +43,7 @@ impl BeaconState {
         base: Option<&Self>,
         registry: &Arc<Registry>,
     ) -> Result<Self, EncodingError> {
-        Self::decode_with(bytes, Some(registry), |lists| {
+        Self::decode_with(open_slice(bytes), Some(registry), |lists| {
             let Some(base) = base else { return };
             combine_columns(&mut lists.columns, base, u64::wrapping_add);
             if let Some(ledger) = &base.ledger {

@@ -11,7 +11,7 @@ use cassowary_types::hash::hash_pair;
 use cassowary_types::{Decode, Encode, PeriodSummary, Role, Root};
 use ssz_derive::{Decode, Encode};
 
-use super::sections::{Format, write_section};
+use super::sections::{Format, open_slice, write_section};
 use super::{LEDGER_FORMAT_VERSION, Lists, StateHead};
 use crate::column::{CHUNK_BYTES, ChunkTree};
 use crate::layout::*;
@@ -141,10 +141,9 @@ impl BeaconState {
                 summaries[range.items].iter().for_each(|summary| summary.ssz_append(&mut output));
             }
             ListView::Keys(keys) => keys.encode_range(range.items, &mut output),
-            ListView::Column(tree) => (tree.iter_chunk_bytes())
-                .skip(range.get_first_chunk())
+            ListView::Column(tree) => (tree.iter_chunk_bytes(range.get_first_chunk()))
                 .take(range.get_byte_count().div_ceil(CHUNK_BYTES))
-                .for_each(|bytes| output.extend_from_slice(bytes)),
+                .for_each(|bytes| output.extend_from_slice(&bytes)),
         }
         output
     }
@@ -171,7 +170,7 @@ impl StateManifest {
         if bytes.len() > MAX_MANIFEST_BYTES {
             return Err(EncodingError::Malformed("manifest: exceeds MAX_MANIFEST_BYTES").into());
         }
-        let (version, mut reader) = MANIFEST_FORMAT.read_header(bytes)?;
+        let (version, mut reader) = MANIFEST_FORMAT.read_header(open_slice(bytes))?;
         let has_ledger = version == LEDGER_FORMAT_VERSION;
         let head = StateHead {
             fields: reader.read_ssz("state fields")?,

@@ -276,6 +276,6 @@ fn child_state_shares_all_but_a_few_chunks() {
     let mut builder = create_uneven_builder(50_000);
     let blocks = builder.build_blocks(3).unwrap();
     let state = &blocks[2].state;
-    assert!(state.estimate_unshared_bytes(None) > 500_000);
+    assert!((150_000..250_000).contains(&state.estimate_unshared_bytes(None)));
     assert!(state.estimate_unshared_bytes(Some(&blocks[1].state)) < 20_000);
 }

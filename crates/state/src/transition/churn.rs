@@ -123,10 +123,11 @@ impl BeaconState {
         for (chunk_index, balances) in columns.balances.iter_chunks().enumerate() {
             let start = chunk_index * Column::<Gwei>::CHUNK_ITEMS;
             let weights = columns.effective_balances.get_run(start, balances.len());
-            if crate::column::is_all_zero(bytemuck::cast_slice(weights)) {
+            if crate::column::is_all_zero(bytemuck::cast_slice(&weights)) {
                 continue;
             }
-            let rows = balances.iter().zip(weights).zip(stakes.get_run(start, balances.len()));
+            let stakes = stakes.get_run(start, balances.len());
+            let rows = balances.iter().zip(&*weights).zip(&*stakes);
             for (index, ((&balance, &weight), &stake)) in (start..).zip(rows) {
                 let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
                 let has_recovered = || {

@@ -56,6 +56,13 @@ impl BeaconState {
         if (self.fields.slot + 1).is_multiple_of(SLOTS_PER_PERIOD) {
             self.process_period(config.signature_scheme);
         }
+        self.columns.balances.tree.compress_chunks();
+        self.columns.exit_epochs.tree.compress_chunks();
+        if let Some(ledger) = &mut self.ledger {
+            ledger.columns.stakes.tree.compress_chunks();
+            ledger.columns.validator_owners.tree.compress_chunks();
+            ledger.columns.activation_epochs.tree.compress_chunks();
+        }
         Ok(())
     }
 
@@ -73,7 +80,7 @@ impl BeaconState {
         let mut changes = Vec::new();
         for (chunk_index, balances) in self.columns.balances.iter_chunks().enumerate() {
             let start = chunk_index * Column::<Gwei>::CHUNK_ITEMS;
-            let weights = self.columns.effective_balances.get_run(start, balances.len());
+            let weights = &*self.columns.effective_balances.get_run(start, balances.len());
             let get_margin =
                 |(balance, weight): (&Gwei, &u16)| get_hysteresis_margin(*balance, *weight);
             if balances.iter().zip(weights).map(get_margin).fold(0, |bits, margin| bits | margin)
@@ -81,7 +88,7 @@ impl BeaconState {
             {
                 continue;
             }
-            for ((index, balance), weight) in (start..).zip(balances).zip(weights) {
+            for ((index, balance), weight) in (start..).zip(&*balances).zip(weights) {
                 if get_hysteresis_margin(*balance, *weight) < 0
                     && self.columns.validator_flags.get(index) & EXITED == 0
                 {

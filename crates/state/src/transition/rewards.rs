@@ -145,20 +145,22 @@ impl BeaconState {
         let (columns, mut rewards, mut penalties) = (&mut self.columns, 0, 0);
         for (chunk_index, masks) in masks.chunks(chunk_items).enumerate() {
             let weights =
-                columns.effective_balances.get_run(chunk_index * chunk_items, masks.len());
+                &*columns.effective_balances.get_run(chunk_index * chunk_items, masks.len());
             // A chunk of exited validators stays shared, and keeps its root.
             if is_all_zero(bytemuck::cast_slice(weights)) {
                 continue;
             }
-            let balances = columns.balances.get_chunk_mut(chunk_index);
-            for ((balance, weight), mask) in balances.iter_mut().zip(weights).zip(masks) {
-                let delta = deltas[usize::from(*mask) % deltas.len()] * i64::from(*weight);
-                let old_balance = std::mem::replace(balance, balance.saturating_add_signed(delta));
-                if COUNTS_SUPPLY {
-                    rewards += balance.saturating_sub(old_balance);
-                    penalties += old_balance.saturating_sub(*balance);
+            columns.balances.update_chunk(chunk_index, |balances| {
+                for ((balance, weight), mask) in balances.iter_mut().zip(weights).zip(masks) {
+                    let delta = deltas[usize::from(*mask) % deltas.len()] * i64::from(*weight);
+                    let old_balance =
+                        std::mem::replace(balance, balance.saturating_add_signed(delta));
+                    if COUNTS_SUPPLY {
+                        rewards += balance.saturating_sub(old_balance);
+                        penalties += old_balance.saturating_sub(*balance);
+                    }
                 }
-            }
+            });
         }
         self.record_issuance(rewards, penalties);
     }
@@ -192,34 +194,34 @@ impl BeaconState {
         const SCORE_ITEMS: usize = Column::<u32>::CHUNK_ITEMS;
         let columns = &mut self.columns;
 
-        let mut new_scores = Vec::with_capacity(SCORE_ITEMS);
         for (chunk_index, masks) in masks.chunks(SCORE_ITEMS).enumerate() {
-            let start = chunk_index * SCORE_ITEMS;
-            let scores = columns.inactivity_scores.get_run(start, masks.len());
-            let weights = columns.effective_balances.get_run(start, masks.len());
-            new_scores.clear();
-            new_scores.extend(scores.iter().zip(masks).zip(weights).map(
-                |((score, mask), weight)| compute_next_score(*score, *mask, *weight, is_leaking),
-            ));
-            columns.inactivity_scores.set_chunk(chunk_index, &new_scores);
+            let weights =
+                columns.effective_balances.get_run(chunk_index * SCORE_ITEMS, masks.len());
+            columns.inactivity_scores.update_chunk(chunk_index, |scores| {
+                for ((score, mask), weight) in scores.iter_mut().zip(masks).zip(&*weights) {
+                    *score = compute_next_score(*score, *mask, *weight, is_leaking);
+                }
+            });
         }
 
         let mut penalties = 0;
         for (chunk_index, masks) in masks.chunks(BALANCE_ITEMS).enumerate() {
             let start = chunk_index * BALANCE_ITEMS;
-            let scores = columns.inactivity_scores.get_run(start, masks.len());
+            let scores = &*columns.inactivity_scores.get_run(start, masks.len());
             if is_all_zero(bytemuck::cast_slice(scores)) {
                 continue;
             }
-            let weights = columns.effective_balances.get_run(start, masks.len());
-            let balances = columns.balances.get_chunk_mut(chunk_index);
-            for (((balance, score), weight), mask) in
-                balances.iter_mut().zip(scores).zip(weights).zip(masks)
-            {
-                let penalty = (*balance).min(compute_inactivity_penalty(*score, *mask, *weight));
-                *balance -= penalty;
-                penalties += penalty;
-            }
+            let weights = &*columns.effective_balances.get_run(start, masks.len());
+            columns.balances.update_chunk(chunk_index, |balances| {
+                for (((balance, score), weight), mask) in
+                    balances.iter_mut().zip(scores).zip(weights).zip(masks)
+                {
+                    let penalty =
+                        (*balance).min(compute_inactivity_penalty(*score, *mask, *weight));
+                    *balance -= penalty;
+                    penalties += penalty;
+                }
+            });
         }
         self.record_issuance(0, penalties);
     }

@@ -44,10 +44,10 @@ pub(super) fn write_state_file(
     keys.save_keys(directory, Some(state.get_registry()))?;
     let key = RecordKey::new(RecordKind::State, state.get_slot(), root);
     let file = directory.create_file(&get_state_file_name(root))?;
-    file.write(
+    file.write_parts(
         PREAMBLE_BYTES,
         key,
-        &state.encode_omitting_keys(state.get_registry().get_counts()),
+        state.iter_encoded_parts(state.get_registry().get_counts()),
     )?;
     file.sync()
 }
@@ -93,6 +93,11 @@ impl ChainStore {
         let Some(Finality { checkpoint, base_root, .. }) = self.0.index.read().finality else {
             return Ok(None);
         };
+        if let Some(anchor) =
+            self.0.kept_anchor.lock().take().filter(|it| it.checkpoint == checkpoint)
+        {
+            return Ok(Some(anchor));
+        }
         let ancestors = self.0.blocks.iter_ancestors(checkpoint.root).map(|(_, root)| root);
         let mut state = self.read_state(base_root)?;
         for root in
@@ -102,6 +107,11 @@ impl ChainStore {
         }
         let block = self.read_required_record(checkpoint.root)?.block;
         Ok(Some(Anchor { checkpoint, block, state: Arc::new(state) }))
+    }
+
+    /// Lets the next `load_anchor` return `anchor`, the result of the last one, without rebuilding it.
+    pub fn keep_anchor(&self, anchor: Anchor) {
+        *self.0.kept_anchor.lock() = Some(anchor);
     }
 
     /// Applies the stored block `root` to `state`, which is its parent's post-state.
@@ -152,8 +162,10 @@ impl ChainStore {
         }
         let registry = self.load_registry()?;
         let result = self.0.directory.open_required_file(&name).and_then(|file| {
-            let bytes = file.read(PREAMBLE_BYTES, RecordKind::State, root)?;
-            BeaconState::decode(&bytes, Some(&registry)).map_err(|error| match error {
+            let state = file.decode_body(PREAMBLE_BYTES, RecordKind::State, root, |body| {
+                BeaconState::read_from(body, Some(&registry))
+            })?;
+            state.map_err(|error| match error {
                 EncodingError::UnsupportedVersion { actual: found, expected: supported } => {
                     StorageError::UnsupportedVersion { name: "a stored state", found, supported }
                 }

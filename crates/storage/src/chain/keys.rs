@@ -73,7 +73,7 @@ fn add_batch(
     let builder_keys = find_new_keys(registry.get_builder_keys(), start.builders, builder_keys)?;
     Ok(match validator_keys.is_empty() && builder_keys.is_empty() {
         true => registry,
-        false => Arc::new(registry.extend(validator_keys, builder_keys)),
+        false => Arc::new(registry.into_extended(validator_keys, builder_keys)),
     })
 }
 

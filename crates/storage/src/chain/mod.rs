@@ -85,6 +85,8 @@ struct Shared {
     blocks: BlockTable,
     index: RwLock<Index>,
     summary: Mutex<Option<ChainSummary>>,
+    /// See `ChainStore::keep_anchor`.
+    kept_anchor: Mutex<Option<cassowary_state::Anchor>>,
     keys: Arc<keys::KeyFile>,
 }
 

@@ -1,11 +1,13 @@
 //! The format of the chain store's files outside the log: a preamble, then frames.
 
+use std::io::{self, Read, Take};
 use std::sync::Arc;
 
 use cassowary_types::{Encode, Root};
 
 use super::describe_damage;
 use super::preamble::Preamble;
+use crate::disk::{read_stream, write_stream};
 use crate::frame::FrameHeader;
 use crate::{Disk, DiskFile, StorageError};
 
@@ -128,12 +130,51 @@ impl RecordFile {
         Ok(offset + (HEADER_BYTES + body.len()) as u64)
     }
 
+    /// Like `write`, for a body that is too large for one buffer.
+    pub fn write_parts(
+        &self,
+        offset: u64,
+        key: RecordKey,
+        parts: impl Iterator<Item = Vec<u8>>,
+    ) -> Result<(), StorageError> {
+        let (length, body_checksum) =
+            write_stream(&*self.file, offset + HEADER_BYTES as u64, parts)?;
+        let body_length = u32::try_from(length).map_err(io::Error::other)?;
+        Ok(self
+            .file
+            .write_at(offset, &RecordHeader { key, body_length, body_checksum }.encode())?)
+    }
+
     /// Returns the body of the record of `kind` and `root` at `offset`, after checking it.
     pub fn read(&self, offset: u64, kind: RecordKind, root: Root) -> Result<Vec<u8>, StorageError> {
+        self.read_with(offset, kind, root, |header, start| header.read_body(&*self.file, start))
+    }
+
+    /// Like `read`, and passes the body through `decode`. See `read_stream`.
+    pub fn decode_body<T>(
+        &self,
+        offset: u64,
+        kind: RecordKind,
+        root: Root,
+        decode: impl FnOnce(Take<&mut dyn Read>) -> T,
+    ) -> Result<T, StorageError> {
+        self.read_with(offset, kind, root, |header, start| {
+            let offsets = start..start + u64::from(header.body_length);
+            read_stream(&*self.file, offsets, header.body_checksum, decode)
+        })
+    }
+
+    /// `read_body` gets the header and the offset of the body, and returns `None` if that is damaged.
+    fn read_with<T>(
+        &self,
+        offset: u64,
+        kind: RecordKind,
+        root: Root,
+        read_body: impl FnOnce(RecordHeader, u64) -> io::Result<Option<T>>,
+    ) -> Result<T, StorageError> {
         let header = RecordHeader::read(&*self.file, offset)?;
         let header = header.filter(|header| (header.key.kind, header.key.root) == (kind, root));
-        let body_offset = offset + HEADER_BYTES as u64;
-        header.map_or(Ok(None), |it| it.read_body(&*self.file, body_offset))?.ok_or_else(|| {
+        header.map_or(Ok(None), |it| read_body(it, offset + HEADER_BYTES as u64))?.ok_or_else(|| {
             count_damaged_record();
             StorageError::Damaged(format!(
                 "{kind:?} record {root} at offset {offset} of {} is unreadable or fails its checksum",

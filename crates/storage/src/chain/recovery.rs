@@ -146,6 +146,7 @@ impl ChainStore {
             blocks,
             index: index.into(),
             summary: None.into(),
+            kept_anchor: None.into(),
             keys: Arc::default(),
         }));
         store.complete_table(finality, summary.map(|it| it.1), &scan.unverified)?;

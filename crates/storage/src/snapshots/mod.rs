@@ -8,10 +8,12 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use cassowary_state::{Anchor, AnchorError, EncodingError, Registry};
+use cassowary_state::{Anchor, AnchorEncoder, AnchorError, EncodingError, Registry};
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root};
 use parking_lot::Mutex;
 
+use crate::disk::{read_stream, write_stream};
+use crate::frame::read_bytes;
 use crate::{Disk, StorageError};
 
 pub const SNAPSHOT_FORMAT_VERSION: u32 = 1;
@@ -70,9 +72,9 @@ impl SnapshotStore {
 
     /// Returns `None` if the genesis file is absent, damaged or of another network.
     pub fn load_genesis(&self, registry: &Arc<Registry>) -> Option<Anchor> {
-        let bytes = std::fs::read(self.genesis_file.as_ref()?).ok()?;
+        let anchor = Anchor::load_with_registry(self.genesis_file.as_ref()?, Some(registry));
         let expected = Checkpoint { epoch: 0, root: self.genesis_block_root };
-        Anchor::decode(&bytes, Some(registry)).ok().filter(|anchor| anchor.checkpoint == expected)
+        anchor.ok().filter(|anchor| anchor.checkpoint == expected)
     }
 
     /// Stores the finalized `anchor` unless a snapshot is less than `SNAPSHOT_INTERVAL_EPOCHS`
@@ -105,12 +107,12 @@ impl SnapshotStore {
 
     /// Stores the finalized `anchor`, however near another snapshot is.
     pub fn write_snapshot(&self, anchor: &Anchor) -> Result<(), StorageError> {
-        let body = anchor.encode_without_keys();
-        let header: Header =
-            (SNAPSHOT_FORMAT_VERSION, self.genesis_block_root, crc32fast::hash(&body));
         let file = self.disk.open_file(&get_file_name(anchor.checkpoint.epoch))?;
+        let encoder = AnchorEncoder::new(anchor.clone());
+        let parts = (0..encoder.get_part_count()).map(|index| encoder.encode_part(index));
+        let (_, checksum) = write_stream(&*file, HEADER_BYTES as u64, parts)?;
+        let header: Header = (SNAPSHOT_FORMAT_VERSION, self.genesis_block_root, checksum);
         file.write_at(0, &header.as_ssz_bytes())?;
-        file.write_at(HEADER_BYTES as u64, &body)?;
         file.sync()?;
         self.epochs.lock().insert(anchor.checkpoint.epoch);
         Ok(())
@@ -132,18 +134,17 @@ impl SnapshotStore {
             return Ok(None);
         }
         let file = self.disk.open_file(&get_file_name(epoch))?;
-        let mut bytes = vec![0; file.get_length()? as usize];
-        let is_readable = file.try_read_at(0, &mut bytes)?;
-        let parts = bytes.split_at_checked(HEADER_BYTES).filter(|_| is_readable);
-        let intact_parts = parts.and_then(|(header, body)| {
-            let (version, genesis_block_root, checksum) = Header::from_ssz_bytes(header).ok()?;
-            (genesis_block_root == self.genesis_block_root && checksum == crc32fast::hash(body))
-                .then_some((version, body))
-        });
+        let header =
+            read_bytes(&*file, 0, HEADER_BYTES)?.and_then(|it| Header::from_ssz_bytes(&it).ok());
+        let mut decoded = None;
+        if let Some((version, _, checksum)) = header.filter(|it| it.1 == self.genesis_block_root) {
+            let offsets = HEADER_BYTES as u64..file.get_length()?;
+            decoded = read_stream(&*file, offsets, checksum, |body| {
+                (version, Anchor::read_from(body, Some(registry)))
+            })?;
+        }
         // The checksum does not cover the file's own version, so only that of the state can be trusted.
-        let anchor = match intact_parts
-            .map(|(version, body)| (version, Anchor::decode(body, Some(registry))))
-        {
+        let anchor = match decoded {
             Some((
                 _,
                 Err(AnchorError::Encoding(EncodingError::UnsupportedVersion { actual, expected })),

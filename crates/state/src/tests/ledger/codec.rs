@@ -50,7 +50,10 @@ fn state_decodes_with_any_registry_that_has_its_omitted_keys() {
         state.encode_omitting_keys(own.get_counts()),
     ];
     for (omitted_rank, bytes) in encodings.iter().enumerate() {
-        assert_eq!(BeaconState::compute_encoded_root(bytes), Ok(state.compute_root()));
+        assert_eq!(
+            BeaconState::compute_encoded_root(crate::codec::sections::open_slice(bytes)),
+            Ok(state.compute_root())
+        );
         for (rank, registry) in [None, Some(older), Some(own), Some(newer)].into_iter().enumerate()
         {
             match BeaconState::decode(bytes, registry) {

@@ -1,7 +1,10 @@
 //! Flat lists of integers, stored as copy-on-write chunks with cached subtree roots.
 
+mod chunk;
+mod compression;
+
+use std::borrow::Cow;
 use std::marker::PhantomData;
-use std::sync::LazyLock;
 
 use bytemuck::Pod;
 use cassowary_types::Root;
@@ -9,22 +12,17 @@ use cassowary_types::hash::hash_blocks;
 use cassowary_types::merkle::merkleize_from_height;
 use rayon::prelude::*;
 
+pub use self::chunk::{CHUNK_BYTES, is_all_zero};
+use self::chunk::{CHUNK_WORDS, Chunk, ZERO_CHUNK};
 use crate::hashed::Hashed;
 use crate::layout::ListLayout;
 
 #[cfg(target_endian = "big")]
 compile_error!("columns store integers in SSZ byte order and require a little-endian target");
 
-pub const CHUNK_BYTES: usize = 4096;
 const CHUNK_HEIGHT: usize = (CHUNK_BYTES / 32).ilog2() as usize;
 /// Chunks hashed level by level together, so that the top levels still fill the SIMD lanes.
 const HASH_BATCH_CHUNKS: usize = 32;
-
-/// Bytes past the end of the list are zero.
-type Chunk = Hashed<[u64; CHUNK_BYTES / 8]>;
-
-/// Every all-zero chunk starts as this allocation, so sparse columns cost only pointers.
-static ZERO_CHUNK: LazyLock<Chunk> = LazyLock::new(|| Hashed::new([0; CHUNK_BYTES / 8]));
 
 #[derive(Clone)]
 struct Contents {
@@ -56,21 +54,36 @@ impl ChunkTree {
         self.contents.length
     }
 
-    /// Yields the SSZ encoding, `CHUNK_BYTES` at a time.
-    pub fn iter_chunk_bytes(&self) -> impl Iterator<Item = &[u8]> {
-        let byte_count = self.len() * self.layout.get_item_bytes();
-        self.contents.chunks.iter().enumerate().map(move |(index, chunk)| {
-            &bytemuck::bytes_of(&**chunk)[..CHUNK_BYTES.min(byte_count - index * CHUNK_BYTES)]
-        })
+    pub fn get_chunk_count(&self) -> usize {
+        self.contents.chunks.len()
     }
 
-    /// Writes `bytes` over zero items, from the start of chunk `first_chunk`.
+    fn count_chunk_bytes(&self, chunk_index: usize) -> usize {
+        CHUNK_BYTES.min(self.len() * self.layout.get_item_bytes() - chunk_index * CHUNK_BYTES)
+    }
+
+    /// Yields the SSZ encoding from chunk `first_chunk` on, `CHUNK_BYTES` at a time.
+    pub fn iter_chunk_bytes(&self, first_chunk: usize) -> impl Iterator<Item = Cow<'_, [u8]>> {
+        (first_chunk..self.get_chunk_count())
+            .map(|index| self.contents.chunks[index].get_items(0, self.count_chunk_bytes(index)))
+    }
+
+    /// Replaces the chunks from `first_chunk` on with `bytes`, padded with zeros.
     pub fn fill_chunks(&mut self, first_chunk: usize, bytes: &[u8]) {
         let chunks = &mut self.contents.make_mut().chunks[first_chunk..];
         for (chunk, source) in chunks.iter_mut().zip(bytes.chunks(CHUNK_BYTES)) {
-            if !is_all_zero(source) {
-                bytemuck::bytes_of_mut(chunk.make_mut())[..source.len()].copy_from_slice(source);
-            }
+            let mut words = [0; CHUNK_WORDS];
+            bytemuck::bytes_of_mut(&mut words)[..source.len()].copy_from_slice(source);
+            *chunk = Chunk::new(&words, self.layout.is_compressible());
+        }
+    }
+
+    /// Compresses the chunks that writes of single items have left plain.
+    pub fn compress_chunks(&mut self) {
+        let chunks = self.contents.chunks.iter().filter(|_| self.layout.is_compressible());
+        let compressed = chunks.enumerate().filter_map(|(index, it)| Some((index, it.compress()?)));
+        for (index, chunk) in Vec::from_iter(compressed) {
+            self.contents.make_mut().chunks[index] = chunk;
         }
     }
 
@@ -78,11 +91,10 @@ impl ChunkTree {
     /// `combine(word, 0)` must be `word`, and no byte of its result may depend on a higher one.
     pub fn combine_words(&self, other: &Self, combine: fn(u64, u64) -> u64) -> Self {
         let mut result = Self::new(self.layout, self.len());
-        for (index, bytes) in self.iter_chunk_bytes().enumerate() {
-            let own = &self.contents.chunks[index];
-            let other = other.contents.chunks.get(index).unwrap_or(&ZERO_CHUNK);
-            let words: [u64; CHUNK_BYTES / 8] = std::array::from_fn(|i| combine(own[i], other[i]));
-            result.fill_chunks(index, &bytemuck::bytes_of(&words)[..bytes.len()]);
+        for (index, own) in self.contents.chunks.iter().map(Chunk::copy_words).enumerate() {
+            let other = other.contents.chunks.get(index).unwrap_or(&ZERO_CHUNK).copy_words();
+            let words: [u64; CHUNK_WORDS] = std::array::from_fn(|i| combine(own[i], other[i]));
+            result.fill_chunks(index, &bytemuck::bytes_of(&words)[..self.count_chunk_bytes(index)]);
         }
         result
     }
@@ -95,7 +107,7 @@ impl ChunkTree {
 
     /// Returns the branch from leaf `index` to the root of the list.
     pub fn compute_branch(&self, index: usize) -> Vec<Root> {
-        let chunk = bytemuck::bytes_of(&*self.contents.chunks[index >> CHUNK_HEIGHT]);
+        let chunk = self.contents.chunks[index >> CHUNK_HEIGHT].get_items::<u8>(0, CHUNK_BYTES);
         let leaves = Vec::from_iter(chunk.as_chunks().0.iter().map(Root::from));
         self.layout.compute_branch(
             (self.len(), index),
@@ -144,15 +156,16 @@ impl ChunkTree {
                 && other_chunks.get(*index).is_none_or(|other| !other.is_shared_with(chunk))
         };
         let chunks = &self.contents.chunks;
+        let unshared = chunks.iter().enumerate().filter(is_unshared);
         size_of_val(chunks.as_slice())
-            + chunks.iter().enumerate().filter(is_unshared).count() * (CHUNK_BYTES + 64)
+            + unshared.map(|(_, chunk)| chunk.estimate_heap_bytes()).sum::<usize>()
     }
 }
 
 fn cache_chunk_roots(chunks: &[&Chunk]) {
     let mut level = vec![0; chunks.len() * CHUNK_BYTES / 2];
     for (chunk, parents) in chunks.iter().zip(level.chunks_exact_mut(CHUNK_BYTES / 2)) {
-        hash_blocks(bytemuck::bytes_of(&***chunk), parents);
+        hash_blocks(&chunk.get_items(0, CHUNK_BYTES), parents);
     }
     let mut parents = vec![0; level.len() / 2];
     for _ in 1..CHUNK_HEIGHT {
@@ -161,12 +174,8 @@ fn cache_chunk_roots(chunks: &[&Chunk]) {
         std::mem::swap(&mut level, &mut parents);
     }
     for (chunk, root) in chunks.iter().zip(level.chunks_exact(32)) {
-        chunk.get_root_with(|_| Root::from_slice(root));
+        chunk.cache_root(Root::from_slice(root));
     }
-}
-
-pub fn is_all_zero(bytes: &[u8]) -> bool {
-    bytes == &[0; CHUNK_BYTES][..bytes.len()]
 }
 
 /// Indexing panics past the end, like a slice.
@@ -193,14 +202,14 @@ impl<T: Pod + PartialEq> Column<T> {
     #[inline]
     pub fn get(&self, index: usize) -> T {
         assert!(index < self.len(), "column index {index} is out of range");
-        let chunk = &self.tree.contents.chunks[index / Self::CHUNK_ITEMS];
-        bytemuck::cast_slice(chunk.as_slice())[index % Self::CHUNK_ITEMS]
+        self.tree.contents.chunks[index / Self::CHUNK_ITEMS].get_item(index % Self::CHUNK_ITEMS)
     }
 
     /// Leaves the chunk shared if the item already equals `value`.
     pub fn set(&mut self, index: usize, value: T) {
         if self.get(index) != value {
-            self.get_chunk_mut(index / Self::CHUNK_ITEMS)[index % Self::CHUNK_ITEMS] = value;
+            let words = self.tree.contents.make_mut().chunks[index / Self::CHUNK_ITEMS].make_mut();
+            bytemuck::cast_slice_mut(words.as_mut_slice())[index % Self::CHUNK_ITEMS] = value;
         }
     }
 
@@ -217,12 +226,10 @@ impl<T: Pod + PartialEq> Column<T> {
         if self.get_last().is_none_or(&is_leading) {
             return self.len();
         }
-        let get_first_item = |chunk: &Chunk| -> T { bytemuck::cast_slice(chunk.as_slice())[0] };
         let chunk_count =
-            self.tree.contents.chunks.partition_point(|it| is_leading(get_first_item(it)));
+            self.tree.contents.chunks.partition_point(|it| is_leading(it.get_item(0)));
         let start = chunk_count.saturating_sub(1) * Self::CHUNK_ITEMS;
-        let items = self.get_run(start, Self::CHUNK_ITEMS.min(self.len() - start));
-        start + items.partition_point(|item| is_leading(*item))
+        start + self.get_chunk(start / Self::CHUNK_ITEMS).partition_point(|item| is_leading(*item))
     }
 
     /// The chunks must be full.
@@ -254,50 +261,46 @@ impl<T: Pod + PartialEq> Column<T> {
         removed_items
     }
 
-    pub fn iter_chunks(&self) -> impl Iterator<Item = &[T]> {
-        self.tree.iter_chunk_bytes().map(bytemuck::cast_slice)
+    fn get_chunk(&self, chunk_index: usize) -> Cow<'_, [T]> {
+        let start = chunk_index * Self::CHUNK_ITEMS;
+        self.get_run(start, Self::CHUNK_ITEMS.min(self.len() - start))
+    }
+
+    pub fn iter_chunks(&self) -> impl Iterator<Item = Cow<'_, [T]>> {
+        (0..self.tree.get_chunk_count()).map(|index| self.get_chunk(index))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = T> {
-        self.iter_chunks().flatten().copied()
+        self.iter_chunks().flat_map(|items| (0..items.len()).map(move |offset| items[offset]))
     }
 
     /// Returns `count` items from `start`, which must lie in one chunk.
     #[inline]
-    pub fn get_run(&self, start: usize, count: usize) -> &[T] {
+    pub fn get_run(&self, start: usize, count: usize) -> Cow<'_, [T]> {
         let chunk = &self.tree.contents.chunks[start / Self::CHUNK_ITEMS];
-        &bytemuck::cast_slice(chunk.as_slice())[start % Self::CHUNK_ITEMS..][..count]
+        chunk.get_items(start % Self::CHUNK_ITEMS, count)
     }
 
-    pub fn get_chunk_mut(&mut self, chunk_index: usize) -> &mut [T] {
-        let item_count = Self::CHUNK_ITEMS.min(self.len() - chunk_index * Self::CHUNK_ITEMS);
-        let chunk = self.tree.contents.make_mut().chunks[chunk_index].make_mut();
-        &mut bytemuck::cast_slice_mut(chunk.as_mut_slice())[..item_count]
-    }
-
-    /// Replaces the first items of a chunk, whose others must be zero. An unchanged chunk stays shared and keeps its root.
-    pub fn set_chunk(&mut self, chunk_index: usize, items: &[T]) {
-        if is_all_zero(bytemuck::cast_slice(items)) {
-            if !self.tree.contents.chunks[chunk_index].is_shared_with(&ZERO_CHUNK) {
-                self.tree.contents.make_mut().chunks[chunk_index] = ZERO_CHUNK.clone();
-            }
-        } else if self.get_run(chunk_index * Self::CHUNK_ITEMS, items.len()) != items {
-            self.get_chunk_mut(chunk_index)[..items.len()].copy_from_slice(items);
+    /// Lets `update` change the items of a chunk. An unchanged chunk stays shared and keeps its root.
+    pub fn update_chunk(&mut self, chunk_index: usize, update: impl FnOnce(&mut [T])) {
+        let old_words = self.tree.contents.chunks[chunk_index].copy_words();
+        let (mut words, item_count) =
+            (old_words, self.tree.count_chunk_bytes(chunk_index) / size_of::<T>());
+        update(&mut bytemuck::cast_slice_mut(&mut words)[..item_count]);
+        if words != old_words {
+            let chunk = Chunk::new(&words, self.tree.layout.is_compressible());
+            self.tree.contents.make_mut().chunks[chunk_index] = chunk;
         }
     }
 
     pub fn is_zero(&self) -> bool {
         self.tree.contents.chunks.iter().all(|chunk| {
-            chunk.is_shared_with(&ZERO_CHUNK) || is_all_zero(bytemuck::bytes_of(&**chunk))
+            chunk.is_shared_with(&ZERO_CHUNK) || is_all_zero(&chunk.get_items(0, CHUNK_BYTES))
         })
     }
 
     /// Yields the index and value of each nonzero item.
     pub fn iter_nonzero(&self) -> impl Iterator<Item = (usize, T)> {
-        self.iter_chunks()
-            .enumerate()
-            .filter(|(_, items)| !is_all_zero(bytemuck::cast_slice(items)))
-            .flat_map(|(index, items)| (index * Self::CHUNK_ITEMS..).zip(items.iter().copied()))
-            .filter(|(_, item)| *item != T::zeroed())
+        self.iter().enumerate().filter(|(_, item)| *item != T::zeroed())
     }
 }
