@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use blst::{MultiPoint, min_pk as curve};
+use blst::{MultiPoint, blst_p1_affine, min_pk as curve};
 
 use super::cache::{VerifiedSignature, load_message_point, record_message_point};
 use super::curve::{MessagePoint, is_pairing_equal};
@@ -44,6 +44,14 @@ where
     }
     let bytes = Vec::from_iter(coefficients.iter().flat_map(|it| it.to_le_bytes()));
     to_affine(&points.mult(&bytes, u64::BITS as usize))
+}
+
+fn combine_keys(keys: &[curve::PublicKey], coefficients: &[u64]) -> curve::PublicKey {
+    combine_points(keys, coefficients, curve::PublicKey::from_aggregate)
+}
+
+fn combine_signatures(points: &[curve::Signature], coefficients: &[u64]) -> curve::Signature {
+    combine_points(points, coefficients, curve::Signature::from_aggregate)
 }
 
 impl Batch {
@@ -92,7 +100,7 @@ impl Batch {
     }
 
     /// Checks that the product of `e(c_i * key_i, H(message_i))` is `e(G, sum of c_i * signature_i)`.
-    /// The keys of one message share a pairing.
+    /// The keys of one message share a pairing, and so do the other messages of one key.
     fn check_combination(&mut self, range: Range<usize>) -> bool {
         let claims = &self.claims[range];
         // They come from the system's entropy, after the claims are fixed, so an invalid range passes with
@@ -106,15 +114,28 @@ impl Batch {
             keys.push(claim.key);
             key_coefficients.push(*coefficient);
         }
-        let terms = keys_by_message.into_iter().map(|(message, (keys, key_coefficients))| {
+        let (mut terms, mut messages_by_key) =
+            (Vec::new(), BTreeMap::<_, (_, Vec<_>, Vec<_>)>::new());
+        for (message, (keys, key_coefficients)) in keys_by_message {
             let point =
-                self.message_points.entry(message).or_insert_with(|| load_message_point(message));
-            (combine_points(&keys, &key_coefficients, curve::PublicKey::from_aggregate), *point)
-        });
+                *self.message_points.entry(message).or_insert_with(|| load_message_point(message));
+            if let ([key], [coefficient]) = (&keys[..], &key_coefficients[..]) {
+                let blst_p1_affine { x, y } = (*key).into();
+                let group = messages_by_key.entry((x.l, y.l)).or_insert((*key, vec![], vec![]));
+                group.1.push(point);
+                group.2.push(*coefficient);
+            } else {
+                terms.push((combine_keys(&keys, &key_coefficients), point));
+            }
+        }
+        terms.extend(messages_by_key.into_values().map(|(key, points, coefficients)| {
+            if let [point] = points[..] {
+                return (combine_keys(&[key], &coefficients), point);
+            }
+            let points = Vec::from_iter(points.into_iter().map(curve::Signature::from));
+            (key, combine_signatures(&points, &coefficients).into())
+        }));
         let points = Vec::from_iter(claims.iter().map(|claim| claim.point));
-        is_pairing_equal(
-            terms,
-            combine_points(&points, &coefficients, curve::Signature::from_aggregate),
-        )
+        is_pairing_equal(terms, combine_signatures(&points, &coefficients))
     }
 }

@@ -102,6 +102,33 @@ fn errors_that_cancel_are_found_at_any_two_indices() {
 }
 
 #[test]
+fn no_errors_cancel_among_the_messages_of_one_key() {
+    let (secret_key, [error]) = (create_secret_key(0), create_sets("error"));
+    let valid = [0, 1, 2, 3].map(|index| {
+        let message = hash_parts(&[b"one key", &[index]]);
+        SignatureSet { message, signature: SCHEME.sign(&secret_key, message), ..error }
+    });
+    assert!(SCHEME.verify_batch(&valid));
+    for (first, second) in [(0, 1), (2, 0), (1, 3)] {
+        let [first_valid, second_valid] = [first, second].map(|index| valid[index].signature);
+        let cancelling_pairs = [error.signature, find_outside_point()].map(|error| {
+            [[first_valid, error], [second_valid, negate_signature(error)]].map(add_signatures)
+        });
+        let single_forgeries =
+            list_forgeries(first_valid, second_valid).map(|it| [it, second_valid]);
+        for pair in cancelling_pairs
+            .into_iter()
+            .chain(single_forgeries)
+            .chain([[second_valid, first_valid]])
+        {
+            let mut sets = valid;
+            [sets[first].signature, sets[second].signature] = pair;
+            assert!(!SCHEME.verify_batch(&sets), "{pair:?}");
+        }
+    }
+}
+
+#[test]
 fn sum_of_verified_parts_needs_no_pairing_and_accepts_only_the_sum() {
     let sets @ [first, second, third] = create_sets("parts");
     let [message, other_message] = [first.message, Root::ZERO];

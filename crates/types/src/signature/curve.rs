@@ -14,6 +14,19 @@ fn to_affine(point: &blst_p2) -> blst_p2_affine {
     affine
 }
 
+/// `blst` sums the points of G2 as signatures.
+impl From<MessagePoint> for curve::Signature {
+    fn from(point: MessagePoint) -> Self {
+        point.0.into()
+    }
+}
+
+impl From<curve::Signature> for MessagePoint {
+    fn from(sum: curve::Signature) -> Self {
+        Self(sum.into())
+    }
+}
+
 impl MessagePoint {
     pub fn compute(message: &[u8], tag: &[u8]) -> Self {
         let mut point = blst_p2::default();
