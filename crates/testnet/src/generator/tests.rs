@@ -76,6 +76,20 @@ fn stores_match_the_ground_truth() {
 }
 
 #[test]
+fn gap_ends_early_if_it_would_contain_the_tip() {
+    for slot_count in [300, 1000, 1023, 1024] {
+        let options = GeneratorOptions {
+            gap_slot_count: MAX_GAP_SLOT_COUNT,
+            payload_retention: Some(64),
+            ..create_options(slot_count)
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let history = generate_history(directory.path(), &options, |_| {}).unwrap();
+        assert!(history.get_finalized_checkpoint().epoch + 4 >= get_epoch(slot_count));
+    }
+}
+
+#[test]
 fn history_with_records_alone_has_valid_stored_blocks_and_a_signed_best_update() {
     let options = GeneratorOptions {
         validator_count: 64,

@@ -100,8 +100,10 @@ impl Workload {
     /// Returns the options of the block at `slot` on `builder`'s head, or `None` for a missed slot.
     pub fn draw_block(&mut self, slot: Slot, builder: &ChainBuilder) -> Option<BlockOptions> {
         let random = &mut self.random;
-        let is_missed = self.gap.contains(&(slot % SLOTS_PER_PERIOD))
-            || random.random_bool(MISSED_BLOCK_PROBABILITY);
+        // The payloads are retained from the finalized checkpoint, so the last slots must finalize one.
+        let is_in_gap = self.gap.contains(&(slot % SLOTS_PER_PERIOD))
+            && slot + MAX_UNFINALIZED_SLOT_COUNT < self.slot_count;
+        let is_missed = is_in_gap || random.random_bool(MISSED_BLOCK_PROBABILITY);
         if is_missed && slot != self.slot_count {
             return None;
         }
