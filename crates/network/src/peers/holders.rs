@@ -23,8 +23,17 @@ pub(super) struct HolderQuery {
 pub(super) struct HolderSearch {
     query: HolderQuery,
     started_at: Timestamp,
+    /// The searches for the segment that have preceded this one, each within `HOLDER_SEARCH_DURATION`.
+    repeat_count: usize,
     /// The dials that later hints may still start.
     dial_budget: usize,
+}
+
+impl HolderSearch {
+    /// If most claimants of a segment are hostile, only the rate of dials shortens its search.
+    fn get_max_dial_count(&self) -> usize {
+        HOLDER_DIAL_COUNT * if self.repeat_count < SLOW_SEARCH_REPEAT_COUNT { 1 } else { 2 }
+    }
 }
 
 impl PeerRecord {
@@ -61,7 +70,7 @@ impl PeerManager {
         self.record.share = share;
     }
 
-    /// Dials up to `HOLDER_DIAL_COUNT` further holders of `segment`, and asks peers for more if it knows few. Calls
+    /// Dials a few further holders of `segment`, and asks peers for more if it knows few. Calls
     /// within `HOLDER_QUERY_INTERVAL` of the last for that segment have no effect.
     pub fn find_holders(&mut self, segment: Segment, is_transfer: bool, now: Timestamp) {
         self.holder_searches.retain(|it| now < it.started_at + HOLDER_SEARCH_DURATION);
@@ -70,14 +79,18 @@ impl PeerManager {
         {
             return;
         }
+        let repeat_count = index.map_or(0, |it| self.holder_searches[it].repeat_count + 1);
         if let Some(index) =
             index.or((self.holder_searches.len() == MAX_HOLDER_SEARCHES).then_some(0))
         {
             self.holder_searches.remove(index);
         }
         let query = HolderQuery { segment, is_transfer };
-        let mut search = HolderSearch { query, started_at: now, dial_budget: HOLDER_DIAL_COUNT };
-        if self.dial_holders(&mut search, now) < MIN_KNOWN_HOLDERS {
+        let mut search = HolderSearch { query, started_at: now, repeat_count, dial_budget: 0 };
+        search.dial_budget = search.get_max_dial_count();
+        if self.dial_holders(&mut search, now)
+            < KNOWN_HOLDERS_PER_DIAL * search.get_max_dial_count()
+        {
             self.query_holders(segment, now);
         }
         self.holder_searches.push(search);
@@ -132,7 +145,7 @@ impl PeerManager {
         let sample = candidates.sample_weighted(&mut self.random, count, get_weight);
         let sample = Vec::from_iter(sample.into_iter().flatten().copied());
         // A surplus is unlikely to have the segment, so it leaves the budget to hints.
-        let mut has_surplus_dial = search.dial_budget < HOLDER_DIAL_COUNT;
+        let mut has_surplus_dial = search.dial_budget < search.get_max_dial_count();
         let targets = Vec::from_iter(sample.into_iter().filter_map(|(peer, claim)| {
             let is_skipped =
                 claim == HolderClaim::Surplus && std::mem::replace(&mut has_surplus_dial, true);

@@ -58,13 +58,15 @@ pub const MIN_RESOLVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Holders that one `FindHolders` dials.
 pub const HOLDER_DIAL_COUNT: usize = 3;
+/// After this many repetitions for one segment, it dials twice as many.
+pub const SLOW_SEARCH_REPEAT_COUNT: usize = 4;
 /// Concurrent dials of all searches for holders.
 pub const MAX_HOLDER_DIALS: usize = 32;
 pub const MAX_HOLDER_SEARCHES: usize = 16;
 /// The time for which a search dials the nodes of new hints.
 pub const HOLDER_SEARCH_DURATION: Duration = Duration::from_secs(2);
-/// A search that knows fewer untried holders asks `HOLDER_QUERY_PEER_COUNT` peers for hints.
-pub const MIN_KNOWN_HOLDERS: usize = 2 * HOLDER_DIAL_COUNT;
+/// A search that knows fewer untried holders for each dial asks `HOLDER_QUERY_PEER_COUNT` peers for hints.
+pub const KNOWN_HOLDERS_PER_DIAL: usize = 2;
 pub const HOLDER_QUERY_PEER_COUNT: usize = 3;
 /// The least time between two searches for one segment, and between two queries of one peer. The latter stays far
 /// below the rate of exchanges at which a peer disconnects.
