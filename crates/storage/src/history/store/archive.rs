@@ -1,5 +1,5 @@
-//! Turns the blocks that this node finalized into history. They pass the checks of a peer's response, and
-//! whatever cannot be built stays missing for backfill.
+//! Turns the blocks that this node finalized into history. They pass the hash checks of a peer's response, and
+//! whatever cannot be built stays missing for backfill. Their import has verified the proposers' signatures.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -46,7 +46,7 @@ impl HistoryStore {
         let first_slot = source.get_first_slot()?.filter(|_| !self.is_anchor_unproven);
         let mut needed_slot = 0;
         if let Some(first_slot) = first_slot {
-            needed_slot = self.archive_blocks(&anchor, source, first_slot..last_slot + 1)?;
+            needed_slot = self.archive_blocks(source, first_slot..last_slot + 1)?;
         }
         self.stage_anchor(anchor.clone())?;
         if let Some(first_slot) = first_slot.filter(|_| last_slot == self.staged.get_anchor_slot())
@@ -67,7 +67,7 @@ impl HistoryStore {
         finalized_slot: Slot,
     ) -> Result<(), StorageError> {
         let Some(first_slot) = source.get_first_slot()? else { return Ok(()) };
-        self.archive_blocks(anchor, source, first_slot..finalized_slot + 1)?;
+        self.archive_blocks(source, first_slot..finalized_slot + 1)?;
         let kept_slot =
             self.staged.options.payload_retention.get_first_kept_slot(anchor.get_slot());
         self.payload_batch.commit()?;
@@ -85,7 +85,6 @@ impl HistoryStore {
     /// is readable, or else the last one.
     fn archive_blocks(
         &mut self,
-        anchor: &HistoryAnchor,
         source: &dyn BlockSource,
         slots: Range<Slot>,
     ) -> Result<Slot, StorageError> {
@@ -112,10 +111,7 @@ impl HistoryStore {
                     let records = records.iter().map(|record| (&record.block, &record.field_roots));
                     let body = ChunkContents::from_records(request, records).encode();
                     let is_signed = chunk_slots.start >= source.get_first_signed_slot();
-                    let chunk = body.and_then(|body| match is_signed {
-                        true => anchor.verify_local_chunk(request, body.into()),
-                        false => VerifiedChunk::restore(request, body.into()),
-                    });
+                    let chunk = body.and_then(|body| VerifiedChunk::restore(request, body.into()));
                     match require_valid(chunk) {
                         Ok(chunk) if is_signed => self.put_chunk(&chunk)?,
                         Ok(chunk) => self.put_records(chunk.get_records())?,
