@@ -43,6 +43,14 @@ pub enum HistoryQuery {
     Payloads(PayloadRequest),
     /// Answered with the piece, as one zstd frame.
     PayloadPiece(PayloadPieceRequest),
+    /// Answered like the `CheckpointPiece` that has these keys, by any node whose finalized state has them.
+    ValidatorKeys(ValidatorKeysRequest),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ValidatorKeysRequest {
+    pub start_index: u32,
+    pub end_index: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -59,7 +67,15 @@ impl HistoryQuery {
 
     pub fn is_refused_by_legacy_peers(&self) -> bool {
         use HistoryQuery::*;
-        matches!(self, Inventory(_) | Records(_) | Blocks(_) | Payloads(_) | PayloadPiece(_))
+        matches!(
+            self,
+            Inventory(_)
+                | Records(_)
+                | Blocks(_)
+                | Payloads(_)
+                | PayloadPiece(_)
+                | ValidatorKeys(_)
+        )
     }
 
     /// Returns the backfill item that the query asks for, if any.
@@ -77,6 +93,7 @@ impl HistoryQuery {
             | Self::Inventory(_)
             | Self::CheckpointStatus(_)
             | Self::CheckpointPiece(_)
+            | Self::ValidatorKeys(_)
             | Self::Header(_) => None,
         }
     }

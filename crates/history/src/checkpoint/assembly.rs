@@ -3,16 +3,20 @@
 
 use std::sync::Arc;
 
-use cassowary_state::{Anchor, BeaconState, Registry, StateAssembler, StateManifest};
+use cassowary_state::{
+    Anchor, BeaconState, MAX_PIECE_BYTES, Registry, StateAssembler, StateManifest,
+};
 use cassowary_types::p2p::PeerId;
-use cassowary_types::{Checkpoint, Decode, Encode, NetworkConfig, SignedBeaconBlock, TreeHash};
+use cassowary_types::{
+    Checkpoint, Decode, Encode, NetworkConfig, PublicKey, SignedBeaconBlock, TreeHash,
+};
 
 use super::CheckpointError;
 use crate::backfill::ItemSet;
 use crate::compression::{compress_piece, decompress_piece};
-use crate::messages::CheckpointHeader;
+use crate::messages::{CheckpointHeader, ValidatorKeysRequest};
 
-const HEADER_PIECE: u64 = 0;
+pub(super) const HEADER_PIECE: u64 = 0;
 
 /// Returns the response to a `CheckpointPieceRequest` for `index`, if the piece exists.
 pub fn encode_checkpoint_piece(anchor: &Anchor, index: u32) -> Option<Vec<u8>> {
@@ -23,6 +27,18 @@ pub fn encode_checkpoint_piece(anchor: &Anchor, index: u32) -> Option<Vec<u8>> {
             Some(CheckpointHeader { block, manifest }.as_ssz_bytes())
         }
     }
+}
+
+/// Returns the response to `request`, if `registry` has its keys and they fit a piece.
+pub fn encode_validator_keys(
+    registry: &Registry,
+    request: ValidatorKeysRequest,
+) -> Option<Vec<u8>> {
+    let count = request.end_index.checked_sub(request.start_index)? as usize;
+    let keys = registry.get_validator_keys().iter_from(request.start_index as usize).take(count);
+    let is_valid =
+        keys.len() == count && count <= const { MAX_PIECE_BYTES / size_of::<PublicKey>() };
+    compress_piece(is_valid.then(|| Vec::from_iter(keys.map(|key| key.0.0)))?.as_flattened()).ok()
 }
 
 /// A peer and the reason why its piece is invalid.
@@ -52,6 +68,13 @@ impl Assembly {
         let state_pieces = self.assembler.iter().flat_map(StateAssembler::get_missing_pieces);
         let header_piece = self.block.is_none().then_some(HEADER_PIECE);
         state_pieces.map(|index| (index as u64).saturating_add(1)).chain(header_piece).collect()
+    }
+
+    /// Returns the other request that the piece `index` answers, if it has validators' keys.
+    pub fn find_keys_request(&self, index: u64) -> Option<ValidatorKeysRequest> {
+        let manifest = self.assembler.as_ref()?.get_manifest();
+        let range = manifest.find_validator_keys(index.checked_sub(1)? as usize)?;
+        Some(ValidatorKeysRequest { start_index: range.start as u32, end_index: range.end as u32 })
     }
 
     pub fn add_piece(&mut self, peer: PeerId, index: u64, bytes: &[u8]) -> Result<(), String> {

@@ -1,4 +1,5 @@
-//! Finds the peers that have a checkpoint and schedules its pieces among them.
+//! Finds the peers that have a checkpoint and schedules its pieces among them. The validators' keys are
+//! most of a state and equal in all states, so they come from any peer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use cassowary_state::{Anchor, Registry};
 use cassowary_types::p2p::{PeerId, Refusal, RequestError, RequestId};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp};
 
-use super::assembly::Assembly;
+use super::assembly::{Assembly, HEADER_PIECE};
 use crate::backfill::limits::{MIN_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
 use crate::backfill::{
     Action, Claims, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, ItemSet, Piece,
@@ -61,6 +62,8 @@ pub struct CheckpointDownload {
     /// Each peer's latest answer to a status request.
     answers: BTreeMap<PeerId, Result<CheckpointStatus, Refusal>>,
     replaying_peers: BTreeSet<PeerId>,
+    /// The peers that have refused `HistoryQuery::ValidatorKeys`. They have no anchor, or run release 0.5.3.
+    keyless_peers: BTreeSet<PeerId>,
     last_progress_time: Timestamp,
     /// Since when every peer that has answered refuses.
     refusal_time: Option<Timestamp>,
@@ -90,6 +93,7 @@ impl CheckpointDownload {
             assembly,
             answers: BTreeMap::new(),
             replaying_peers: BTreeSet::new(),
+            keyless_peers: BTreeSet::new(),
             last_progress_time: now,
             refusal_time: None,
             result: None,
@@ -104,6 +108,7 @@ impl CheckpointDownload {
         self.pieces.remove_peer(peer, now);
         self.answers.remove(&peer);
         self.replaying_peers.remove(&peer);
+        self.keyless_peers.remove(&peer);
         self.refusal_time.take_if(|_| self.answers.is_empty());
     }
 
@@ -138,13 +143,56 @@ impl CheckpointDownload {
         let start_replay = self.replaying_peers.contains(&peer)
             || !is_optional
                 && self.refusal_time.is_some_and(|time| now >= time + LONG_REPLAY_DELAY);
-        let checkpoint = self.checkpoint;
+        let is_key_piece = |index| self.assembly.find_keys_request(index).is_some();
+        let needs_state = self.keyless_peers.contains(&peer)
+            || !self.assembly.get_missing_pieces().iter().all(is_key_piece);
+        let (checkpoint, start_replay) = (self.checkpoint, start_replay && needs_state);
         HistoryQuery::CheckpointStatus(CheckpointStatusRequest { checkpoint, start_replay })
     }
 
-    pub fn build_piece_query(&self, item: Item) -> HistoryQuery {
+    /// A request for keys does not keep the state in the peer's cache, so it can rebuild another joiner's.
+    pub fn build_piece_query(&self, peer: PeerId, item: Item) -> HistoryQuery {
         let (checkpoint, index) = (self.checkpoint, item.index as u32);
-        HistoryQuery::CheckpointPiece(CheckpointPieceRequest { checkpoint, index })
+        match self.assembly.find_keys_request(item.index) {
+            Some(keys) if !self.keyless_peers.contains(&peer) => HistoryQuery::ValidatorKeys(keys),
+            _ => HistoryQuery::CheckpointPiece(CheckpointPieceRequest { checkpoint, index }),
+        }
+    }
+
+    /// Ends a `HistoryQuery::ValidatorKeys` without a response. A refusal breaks no claim.
+    pub fn handle_keys_error(
+        &mut self,
+        id: RequestId,
+        peer: PeerId,
+        error: RequestError,
+        now: Timestamp,
+    ) {
+        let is_refused = Failure::from(error) == Failure::Unavailable;
+        self.pieces.handle_failure(
+            id,
+            if is_refused { Failure::Obsolete } else { error.into() },
+            now,
+        );
+        if is_refused && self.keyless_peers.insert(peer) {
+            self.update_claims(peer, now);
+        }
+    }
+
+    fn update_claims(&mut self, peer: PeerId, now: Timestamp) {
+        let pieces = match self.answers.get(&peer) {
+            Some(Ok(CheckpointStatus::Ready)) => (0..MAX_PIECE_COUNT).collect(),
+            // A peer on another chain can have other keys.
+            None | Some(Err(Refusal::InvalidRequest)) => ItemSet::default(),
+            Some(_) if self.keyless_peers.contains(&peer) => ItemSet::default(),
+            Some(_) => (self.assembly.get_missing_pieces().iter())
+                .filter(|index| self.assembly.find_keys_request(*index).is_some())
+                .collect(),
+        };
+        self.pieces.set_claims(
+            peer,
+            Claims { items: to_inventory(pieces), ..Claims::default() },
+            now,
+        );
     }
 
     /// Ends an `Action::Poll` of a connected peer.
@@ -159,10 +207,8 @@ impl CheckpointDownload {
             Err(RequestError::Refused(refusal)) => Err(refusal),
             Err(_) => return self.pieces.finish_poll(peer, now + POLL_RETRY_INTERVAL),
         };
-        let piece_count = if answer == Ok(CheckpointStatus::Ready) { MAX_PIECE_COUNT } else { 0 };
-        let items = to_inventory((0..piece_count).collect());
-        self.pieces.set_claims(peer, Claims { items, ..Claims::default() }, now);
         let previous_answer = self.answers.insert(peer, answer);
+        self.update_claims(peer, now);
         let interval = match answer {
             // The next request may start the replay.
             Ok(CheckpointStatus::NeedsReplay) if previous_answer.is_none() => Duration::ZERO,
@@ -211,13 +257,17 @@ impl CheckpointDownload {
             return Err((peer, reason));
         }
         self.pieces.handle_verified(id, true, now);
-        self.last_progress_time = now;
+        (self.last_progress_time, self.refusal_time) = (now, None);
         let outcome = self.assembly.try_finish();
         self.pieces.set_missing(
             to_inventory(self.assembly.get_missing_pieces()),
             &Inventory::default(),
             now,
         );
+        if item.index == HEADER_PIECE {
+            let peers = Vec::from_iter(self.answers.keys().copied());
+            peers.into_iter().for_each(|peer| self.update_claims(peer, now));
+        }
         self.result = outcome?;
         Ok(())
     }
@@ -231,10 +281,81 @@ impl CheckpointDownload {
 #[cfg(test)]
 mod tests {
     use cassowary_state::ChainBuilder;
+    use cassowary_types::Root;
 
     use super::*;
     use crate::backfill::DownloadOrder;
     use crate::backfill::limits::MAX_CHECKPOINT_SEARCH_INTERVAL;
+    use crate::checkpoint::{encode_checkpoint_piece, encode_validator_keys};
+
+    /// How a peer answers `HistoryQuery::ValidatorKeys`.
+    type KeysResult = Result<(), Refusal>;
+
+    /// Downloads a state of 20,000 validators from peers with these answers. Returns the pieces that each has
+    /// sent for the checkpoint, and as keys.
+    fn count_sent_pieces(
+        peers: &[(Result<CheckpointStatus, Refusal>, KeysResult)],
+    ) -> Vec<[usize; 2]> {
+        let builder = ChainBuilder::new(1, 20_000);
+        let (anchor, config) = (builder.get_anchor(), builder.get_config().clone());
+        let (options, mut now) = ((DownloadOptions::default(), RequestId(0)), Timestamp::ZERO);
+        let mut download = CheckpointDownload::new(anchor.checkpoint, config, None, options, now);
+        for index in 0..peers.len() as u8 {
+            download.pieces.add_peer(PeerId(Root::repeat_byte(index)), now);
+        }
+        let mut counts = vec![[0; 2]; peers.len()];
+        while download.take_result().map(Result::unwrap).is_none() {
+            now += Duration::from_millis(100);
+            assert!(now < Duration::from_secs(2), "the download has waited for a backoff");
+            for action in download.poll_actions(now) {
+                match action {
+                    Action::Poll { peer } => {
+                        let answer = peers[usize::from(peer.0[0])].0;
+                        download.handle_status(peer, answer.map_err(Into::into), now);
+                    }
+                    Action::Request { id, peer, piece, .. } => {
+                        let index = usize::from(peer.0[0]);
+                        let (bytes, kind) =
+                            match (download.build_piece_query(peer, piece.item), peers[index]) {
+                                (
+                                    HistoryQuery::CheckpointPiece(it),
+                                    (Ok(CheckpointStatus::Ready), _),
+                                ) => (encode_checkpoint_piece(anchor, it.index), 0),
+                                (HistoryQuery::ValidatorKeys(it), (_, Ok(()))) => {
+                                    (encode_validator_keys(anchor.state.get_registry(), it), 1)
+                                }
+                                (HistoryQuery::ValidatorKeys(_), (_, Err(refusal))) => {
+                                    download.handle_keys_error(id, peer, refusal.into(), now);
+                                    continue;
+                                }
+                                (query, _) => panic!("peer {index} has not claimed {query:?}"),
+                            };
+                        download.handle_piece(id, peer, &bytes.unwrap(), now).unwrap();
+                        counts[index][kind] += 1;
+                    }
+                    Action::ReportBrokenClaim { peer } => panic!("{peer} has broken no claim"),
+                    _ => {}
+                }
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn keys_come_from_peers_without_the_checkpoint_unless_they_refuse_or_are_on_another_chain() {
+        let (holder, follower) = (Ok(CheckpointStatus::Ready), Err(Refusal::Unavailable));
+        let [joiner, other_chain] = [Refusal::Unavailable, Refusal::InvalidRequest];
+        let counts = count_sent_pieces(&[
+            (Err(other_chain), Ok(())),
+            (follower, Ok(())),
+            (holder, Err(Refusal::Busy)),
+        ]);
+        assert_eq!(counts[..2], [[0, 0], [0, 3]]);
+        let (state_piece_count, legacy) = (counts[2][0], Err(Refusal::InvalidRequest));
+        let counts =
+            count_sent_pieces(&[(follower, Err(joiner)), (follower, legacy), (holder, legacy)]);
+        assert_eq!(counts, [[0, 0], [0, 0], [state_piece_count + 3, 0]]);
+    }
 
     #[test]
     fn search_for_a_checkpoint_source_stays_frequent() {

@@ -4,6 +4,6 @@ mod assembly;
 mod cache;
 mod download;
 
-pub use assembly::encode_checkpoint_piece;
+pub use assembly::{encode_checkpoint_piece, encode_validator_keys};
 pub use cache::StateCache;
 pub use download::{CheckpointDownload, CheckpointError, REFUSAL_TIMEOUT};

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cassowary_history::checkpoint::encode_checkpoint_piece;
-use cassowary_history::messages::{HistoryQuery, RESPONSE_OVERHEAD_BYTES};
+use cassowary_history::checkpoint::{encode_checkpoint_piece, encode_validator_keys};
+use cassowary_history::messages::{HistoryQuery, RESPONSE_OVERHEAD_BYTES, ValidatorKeysRequest};
 use cassowary_history::{HistoryAnchor, VerifiedRecords, VerifyError};
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::{
@@ -49,6 +49,7 @@ pub struct JobResult(pub(super) Outcome);
 pub(super) enum Read {
     Item { query: HistoryQuery, max_bytes: usize },
     CheckpointPiece { anchor: Anchor, index: u32 },
+    ValidatorKeys { registry: Arc<Registry>, request: ValidatorKeysRequest },
     FinalizedBlocks { start_slot: Slot, max_count: u64 },
     Header { root: Root },
 }
@@ -254,6 +255,9 @@ impl JobContext {
             Read::CheckpointPiece { anchor, index } => {
                 encode_checkpoint_piece(&anchor, index).map(Bytes::from).ok_or(Refusal::Unavailable)
             }
+            Read::ValidatorKeys { registry, request } => encode_validator_keys(&registry, request)
+                .map(Bytes::from)
+                .ok_or(Refusal::Unavailable),
             Read::FinalizedBlocks { start_slot, max_count } => {
                 let blocks = self
                     .read_finalized_blocks(start_slot, max_count)

@@ -38,7 +38,7 @@ pub use cassowary_history::backfill::{DownloadOptions, DownloadOrder};
 use cassowary_history::checkpoint::CheckpointDownload;
 pub use cassowary_history::checkpoint::CheckpointError;
 use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES};
-use cassowary_history::messages::CheckpointStatus;
+use cassowary_history::messages::{CheckpointStatus, HistoryQuery};
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_BLOCK_BYTES;
@@ -334,12 +334,15 @@ impl HistoryService {
                 tracing::debug!(%peer, ?status, "received a checkpoint status");
                 download.handle_status(peer, status, now);
             }
-            (Purpose::CheckpointPiece, Some(download)) => match result {
+            (Purpose::CheckpointPiece { is_keys_query }, Some(download)) => match result {
                 Ok(bytes) => download.handle_piece(id, peer, &bytes, now)?,
+                Err(error) if is_keys_query => download.handle_keys_error(id, peer, error, now),
                 Err(error) => download.pieces.handle_failure(id, error.into(), now),
             },
             (
-                Purpose::Availability { .. } | Purpose::CheckpointStatus | Purpose::CheckpointPiece,
+                Purpose::Availability { .. }
+                | Purpose::CheckpointStatus
+                | Purpose::CheckpointPiece { .. },
                 _,
             ) => {}
         }
@@ -463,15 +466,13 @@ impl HistoryService {
                     self.outbox.send_query(peer, query, 1, POLL_TIMEOUT, Purpose::CheckpointStatus);
                 }
                 Action::Request { id, peer, piece, max_bytes, .. } => {
-                    let (route, query) =
-                        ((id, peer, Service::Checkpoint), download.build_piece_query(piece.item));
-                    self.outbox.send_request(
-                        route,
-                        query,
-                        max_bytes,
-                        REQUEST_TIMEOUT,
-                        Purpose::CheckpointPiece,
+                    let (route, query) = (
+                        (id, peer, Service::Checkpoint),
+                        download.build_piece_query(peer, piece.item),
                     );
+                    let is_keys_query = matches!(query, HistoryQuery::ValidatorKeys(_));
+                    let purpose = Purpose::CheckpointPiece { is_keys_query };
+                    self.outbox.send_request(route, query, max_bytes, REQUEST_TIMEOUT, purpose);
                 }
                 // A snapshot is not worth a change of the peer table.
                 Action::FindPeers if self.is_snapshot_download => {}

@@ -32,7 +32,7 @@ pub(super) enum Purpose {
     Availability { is_legacy: bool },
     Piece(PieceRequest),
     CheckpointStatus,
-    CheckpointPiece,
+    CheckpointPiece { is_keys_query: bool },
     Header(Root),
 }
 
@@ -109,7 +109,7 @@ impl Outbox {
 
     pub fn cancel_checkpoint_requests(&mut self) {
         let is_for_checkpoint = |_: &_, purpose: &mut _| {
-            matches!(purpose, Purpose::CheckpointStatus | Purpose::CheckpointPiece)
+            matches!(purpose, Purpose::CheckpointStatus | Purpose::CheckpointPiece { .. })
         };
         let ids = self.purposes.extract_if(.., is_for_checkpoint).map(|(id, _)| id);
         self.outputs.extend(ids.map(|id| Output::Command(NetworkCommand::CancelRequest(id))));

@@ -130,6 +130,11 @@ impl Server {
                 let read = Read::CheckpointPiece { anchor, index: request.index };
                 Answer::Queued(UploadClass::Joining, MAX_PIECE_BYTES, read)
             }
+            HistoryQuery::ValidatorKeys(request) => {
+                let registry = self.states.get_registry().ok_or(Refusal::Unavailable)?.clone();
+                let read = Read::ValidatorKeys { registry, request };
+                Answer::Queued(UploadClass::Joining, MAX_PIECE_BYTES, read)
+            }
             HistoryQuery::Header(root) => {
                 let byte_count = <BeaconBlockHeader as Encode>::ssz_fixed_len();
                 Answer::Queued(UploadClass::Joining, byte_count, Read::Header { root })

@@ -1,11 +1,12 @@
 //! Decides which checkpoint states this node serves, and bounds the work of rebuilding them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_history::checkpoint::StateCache;
 use cassowary_history::messages::{CheckpointStatus, CheckpointStatusRequest};
-use cassowary_state::Anchor;
+use cassowary_state::{Anchor, Registry};
 use cassowary_storage::{MAX_REPLAY_EPOCHS, SnapshotStore, get_first_served_epoch};
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::Refusal;
@@ -65,6 +66,10 @@ impl ServedStates {
         self.old_roots.retain(|epoch, _| *epoch >= first_epoch);
         self.retry_times.retain(|epoch, _| *epoch >= first_epoch);
         self.finalized = Some(anchor);
+    }
+
+    pub fn get_registry(&self) -> Option<&Arc<Registry>> {
+        Some(self.finalized.as_ref()?.state.get_registry())
     }
 
     /// Returns the anchor of `checkpoint` if it is in memory.

@@ -226,6 +226,12 @@ impl StateManifest {
         self.pieces.len()
     }
 
+    /// Returns the indices of the validators whose keys are the piece `index`. Every later state has the same keys.
+    pub fn find_validator_keys(&self, index: usize) -> Option<Range<usize>> {
+        let (range, _) = self.pieces.get(index)?;
+        (range.list == ListId::Keys(Role::Validator)).then(|| range.items.clone())
+    }
+
     pub fn verify_piece(&self, index: usize, bytes: &[u8]) -> Result<VerifiedPiece, PieceError> {
         let (range, root) = self.pieces.get(index).ok_or(PieceError::UnknownPiece(index))?;
         if bytes.len() != range.get_byte_count()

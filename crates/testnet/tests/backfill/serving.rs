@@ -1,6 +1,8 @@
 //! What a node answers to its peers.
 
-use cassowary_history::messages::{CheckpointPieceRequest, HistoryQuery, HistoryRequest};
+use cassowary_history::messages::{
+    CheckpointPieceRequest, HistoryQuery, HistoryRequest, ValidatorKeysRequest,
+};
 use cassowary_history::{ChunkRequest, PayloadRequest, PeriodRequest};
 use cassowary_protocol::history::RootRequest;
 use cassowary_types::p2p::{FinalizedBlocksRequest, Refusal, RequestError, Service};
@@ -54,6 +56,9 @@ fn malformed_and_out_of_range_requests_are_refused() {
         HistoryQuery::Payloads(PayloadRequest { slots: vec![] }),
         HistoryQuery::Payloads(PayloadRequest { slots: vec![u64::MAX, 8600, 8600] }),
         HistoryQuery::CheckpointPiece(CheckpointPieceRequest { checkpoint, index: u32::MAX }),
+        HistoryQuery::ValidatorKeys(ValidatorKeysRequest { start_index: 1, end_index: 0 }),
+        HistoryQuery::ValidatorKeys(ValidatorKeysRequest { start_index: 0, end_index: 10_000 }),
+        HistoryQuery::ValidatorKeys(ValidatorKeysRequest { start_index: 0, end_index: u32::MAX }),
     ] {
         let request = HistoryRequest { max_response_bytes: u32::MAX, query };
         let result = network.query(holder, Service::History, request.as_ssz_bytes());

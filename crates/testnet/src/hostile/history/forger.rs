@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cassowary_history::announcement::Announcement;
 use cassowary_history::backfill::{Inventory, ItemKind};
-use cassowary_history::checkpoint::encode_checkpoint_piece;
+use cassowary_history::checkpoint::{encode_checkpoint_piece, encode_validator_keys};
 use cassowary_history::messages::{
     CheckpointHeader, CheckpointStatus, HistoryQuery, HistoryRequest, RESPONSE_OVERHEAD_BYTES,
     encode_size_notice,
@@ -190,6 +190,10 @@ impl Forger {
                 let piece = encode_checkpoint_piece(&self.anchor, request.index);
                 piece.filter(|_| has_checkpoint(request.checkpoint)).map(Bytes::from)
             }
+            HistoryQuery::ValidatorKeys(request) => {
+                let keys = encode_validator_keys(self.anchor.state.get_registry(), *request);
+                keys.filter(|_| has_checkpoint(self.anchor.checkpoint)).map(Bytes::from)
+            }
             HistoryQuery::Header(_) => None,
         }
     }
@@ -222,6 +226,9 @@ impl Forger {
                 envelopes.push(self.sign_excluded_payload(request)?);
                 envelopes.sort_by_key(|envelope| envelope.message.payload.slot);
                 Some(envelopes.as_ssz_bytes())
+            }
+            HistoryQuery::ValidatorKeys(_) if behaviour == Behaviour::ForgedCheckpoint => {
+                Some(self.flip_byte(correct.to_vec()))
             }
             HistoryQuery::CheckpointPiece(request) if behaviour == Behaviour::ForgedCheckpoint => {
                 if request.index > 0 {
