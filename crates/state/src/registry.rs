@@ -29,7 +29,7 @@ pub struct Registry {
 pub(crate) struct Caches {
     pub shufflings: ShufflingCache<Vec<ValidatorIndex>>,
     pub committee_keys: CommitteeKeys,
-    pub signatures: SignatureCache,
+    pub signatures: Arc<SignatureCache>,
     pub verified_parts: VerifiedParts,
 }
 
@@ -121,6 +121,12 @@ impl Registry {
         validators.extend(validator_keys);
         builders.extend(builder_keys);
         Self::new(validators, builders, caches)
+    }
+
+    /// Returns a copy that shares only the cache whose entries name their keys and not their indices.
+    pub(crate) fn with_private_caches(&self) -> Self {
+        let caches = Caches { signatures: self.caches.signatures.clone(), ..Caches::default() };
+        Self::new(self.validators.clone(), self.builders.clone(), caches.into())
     }
 
     /// Returns the registry of the first `counts` keys, or `None` if it has fewer.

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use cassowary_state::{BeaconState, apply_block, verify_blocks};
+use cassowary_state::{
+    AuthenticatedBlock, BeaconState, apply_authenticated_blocks, apply_block, verify_blocks,
+};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlockHeader, Domain, ProposerSlashing, Root, Signature, SignatureBatch,
+    BeaconBlock, BeaconBlockHeader, Domain, ProposerSlashing, Root, Signature, SignatureBatch,
     SignedBeaconBlock, SignedBeaconBlockHeader, Slot, TreeHash, get_epoch, get_start_slot,
 };
 
@@ -22,19 +24,34 @@ use super::{
 };
 
 impl Chain {
+    /// Returns the cached state that the chain `blocks` extends, if its first block is new.
+    pub fn find_parent_state(
+        &mut self,
+        blocks: &[Arc<SignedBeaconBlock>],
+    ) -> Option<Arc<BeaconState>> {
+        let BeaconBlock { slot, parent_root, .. } = blocks.first()?.message;
+        let is_new = slot > get_start_slot(self.fork_choice.get_finalized().epoch)
+            && blocks.get(1).is_none_or(|child| !self.has_block(child.message.parent_root));
+        is_new.then(|| self.states.cache.get(parent_root, slot))?
+    }
+
     /// Verifies a prefix of the chain `blocks` on all cores, if that is worthwhile and not yet done.
-    /// It only lowers the cost of importing those blocks next, in order.
-    pub fn verify_ahead(&mut self, blocks: &[Arc<SignedBeaconBlock>], current_slot: Slot) {
-        let [first, second, ..] = blocks else { return };
+    /// It only lowers the cost of importing those blocks next, in order. `authenticated` is empty or equals `blocks`.
+    pub fn verify_ahead(
+        &mut self,
+        (blocks, authenticated): (&[Arc<SignedBeaconBlock>], &[AuthenticatedBlock]),
+        current_slot: Slot,
+    ) {
         if self.verified_blocks.is_empty()
-            && first.message.slot > get_start_slot(self.fork_choice.get_finalized().epoch)
-            && !self.has_block(second.message.parent_root)
-            && let Some(state) =
-                self.states.cache.get(first.message.parent_root, first.message.slot)
+            && (blocks.len() >= MIN_PARALLEL_BLOCK_COUNT || !authenticated.is_empty())
+            && let Some(state) = self.find_parent_state(blocks)
         {
             let last_slot = current_slot.min(state.get_slot() + MAX_PARALLEL_SLOTS);
             let block_count = blocks.iter().take_while(|it| it.message.slot <= last_slot).count();
-            if block_count >= MIN_PARALLEL_BLOCK_COUNT {
+            if let Some(blocks) = authenticated.get(..block_count) {
+                self.verified_blocks =
+                    apply_authenticated_blocks(&state, blocks, &self.config).into();
+            } else if block_count >= MIN_PARALLEL_BLOCK_COUNT {
                 self.verified_blocks =
                     verify_blocks(&state, &blocks[..block_count], &self.config).into();
             }

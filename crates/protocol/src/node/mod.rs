@@ -432,6 +432,9 @@ impl Node {
         }
         let context = &mut Context { now, commands: &mut self.commands };
         self.sync.poll(&mut self.importer, context)?;
+        if !self.has_driver {
+            self.sync.run_authentication_job();
+        }
         let (keys, validators) = (self.duties.get_keys(), &self.duties.get_key_list().indices);
         let requests =
             self.readiness.exchange_presence(&mut self.importer, keys, validators, context);

@@ -83,7 +83,7 @@ impl Node {
         let operation_jobs = self.importer.pools.operations.take_jobs();
         for job in key_jobs
             .chain(store_jobs)
-            .chain(self.sync.take_job())
+            .chain(self.sync.take_jobs())
             .chain(prefetch_job)
             .chain(operation_jobs)
         {

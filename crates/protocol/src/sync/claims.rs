@@ -27,17 +27,17 @@ pub struct Query<'a> {
     pub reserved: &'a [&'a Subject],
     /// The last block that any peer has delivered in the class. It may still wait for its import.
     pub last_block: Option<Leaf>,
-    /// The class's responses that wait for their import.
+    /// The `BlockResponse::queue_weight` of the class's responses that wait for their import.
     pub queued_count: usize,
 }
 
 impl Query<'_> {
-    /// Returns whether blocks up to `target_slot` are worth a request. One response is downloaded
-    /// while another is imported.
+    /// Returns whether blocks up to `target_slot` are worth a request. Responses are downloaded
+    /// while others are imported.
     fn needs_blocks(&self, target_slot: Slot) -> bool {
         let has_gap =
             self.last_block.is_some_and(|it| it.slot < target_slot.saturating_sub(SLOTS_PER_EPOCH));
-        self.queued_count == 0 || (self.queued_count == 1 && has_gap)
+        self.queued_count == 0 || (self.queued_count < MAX_QUEUED_RESPONSE_COUNT && has_gap)
     }
 }
 

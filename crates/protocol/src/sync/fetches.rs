@@ -223,7 +223,8 @@ impl Fetches {
                 let item_count =
                     (target_bytes.min(RESPONSE_TARGET_BYTES) / *item_bytes).min(max_count);
                 // Responses of one size would end together, and leave the link idle for a round trip.
-                let jitter = if offer.reserved.is_empty() {
+                // The head's blocks have one request at a time.
+                let jitter = if offer.reserved.is_empty() || class == FetchClass::HeadBlocks {
                     0
                 } else {
                     requester.draw_jitter(item_count / 2)

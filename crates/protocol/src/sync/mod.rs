@@ -4,6 +4,7 @@
 //! yields requests by `class`. `fetches` decides which peer's request is sent, `responses` imports
 //! the result, and `server` answers the same requests from others.
 
+mod authentication;
 mod claims;
 mod exchange;
 mod fetch_class;
@@ -29,6 +30,7 @@ use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp};
 
+use self::authentication::Authentication;
 use self::claims::{Claims, Query};
 use self::exchange::Exchange;
 use self::fetch_class::{FetchClass, Subject};
@@ -59,7 +61,11 @@ pub(crate) struct Sync {
     server: Server,
     block_responses: VecDeque<BlockResponse>,
     vote_responses: VecDeque<VoteResponse>,
-    step_size: StepSize,
+    /// Whether a response with the head's blocks has arrived since the last step.
+    has_new_blocks: bool,
+    authentication: Authentication,
+    /// For blocks that are verified in full, and for authenticated ones.
+    step_sizes: [StepSize; 2],
     history_gap: HistoryGap,
     pub is_vote_repair_paused: bool,
     source_head_slot: Slot,
@@ -88,7 +94,9 @@ impl Sync {
             server: Server::new(),
             block_responses: VecDeque::new(),
             vote_responses: VecDeque::new(),
-            step_size: StepSize::new(),
+            has_new_blocks: false,
+            authentication: Authentication::default(),
+            step_sizes: [StepSize::new(), StepSize::new()],
             history_gap: HistoryGap::default(),
             is_vote_repair_paused: false,
             source_head_slot: 0,
@@ -279,9 +287,14 @@ impl Sync {
         }
     }
 
-    /// Returns the job that reads a response, once.
-    pub fn take_job(&mut self) -> Option<DiskJob> {
-        self.server.take_job()
+    /// Returns the jobs that read a response and that authenticate fetched blocks, once.
+    pub fn take_jobs(&mut self) -> impl Iterator<Item = DiskJob> + use<> {
+        self.server.take_job().into_iter().chain(self.authentication.take_job())
+    }
+
+    /// Runs the job that fetched blocks wait for. Call it after each `poll`, unless a driver runs the jobs.
+    pub fn run_authentication_job(&mut self) {
+        self.is_poll_due |= self.authentication.take_job().inspect(DiskJob::run).is_some();
     }
 
     fn serve_request(
@@ -359,7 +372,7 @@ impl Sync {
         importer: &mut Importer,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        self.is_poll_due = !self.block_responses.is_empty();
+        self.is_poll_due = false;
         self.server.finish_read(&importer.chain, context)?;
         if let Some(request) = self.server.pop_request() {
             self.serve_request(request, importer, context);
@@ -390,8 +403,8 @@ impl Sync {
             if class == FetchClass::Votes && !self.vote_responses.is_empty() {
                 return Selection::Blocked;
             }
-            let queued_count =
-                self.block_responses.iter().filter(|it| it.fetch.class == class).count();
+            let responses = self.block_responses.iter().filter(|it| it.fetch.class == class);
+            let queued_count = responses.map(|it| it.queue_weight).sum();
             let last_block = self.last_blocks[class as usize];
             let query = Query { class, max_count, reserved, last_block, queued_count };
             self.claims

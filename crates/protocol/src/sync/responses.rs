@@ -5,15 +5,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_history::download::{self, PayloadEntry, verify_payload_piece};
+use cassowary_state::AuthenticatedBlock;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, DecodeError, Root, SignedBeaconBlock, TreeHash, get_start_slot};
+use cassowary_types::{
+    Decode, DecodeError, Root, SignedBeaconBlock, Timestamp, TreeHash, get_start_slot,
+};
 
 use super::Sync;
 use super::fetch_class::{FetchClass, Subject};
 use super::fetches::Fetch;
+use super::limits::RESPONSE_TARGET_BYTES;
 use super::messages::{Body, Leaf, PayloadPieceRequest};
-use crate::chain::ImportOutcome;
+use crate::chain::{Chain, ImportOutcome};
 use crate::import::{Admission, Context, Dependency, Importer, Source};
 
 /// Why a response did not fulfil its request.
@@ -46,6 +50,8 @@ impl From<DecodeError> for Failure {
 /// A response whose blocks wait for their import.
 pub struct BlockResponse {
     pub fetch: Fetch,
+    /// One for each started `RESPONSE_TARGET_BYTES`.
+    pub queue_weight: usize,
     bodies: VecDeque<Body>,
     new_count: usize,
     /// The last block that is imported.
@@ -128,10 +134,12 @@ impl Sync {
                         }
                         let response = BlockResponse {
                             fetch,
+                            queue_weight: body.len().div_ceil(RESPONSE_TARGET_BYTES),
                             bodies: bodies.into(),
                             new_count: 0,
                             last_block: None,
                         };
+                        self.has_new_blocks |= response.fetch.class == FetchClass::HeadBlocks;
                         self.block_responses.push_back(response);
                         return Ok(());
                     }
@@ -211,15 +219,35 @@ impl Sync {
         importer: &mut Importer,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let max_count = self.step_size.update_block_count(context.now);
-        let responses = self.block_responses.iter().enumerate();
+        let max_counts = self.step_sizes.each_mut().map(|it| it.update_block_count(context.now));
+        let is_head = |response: &BlockResponse| response.fetch.class == FetchClass::HeadBlocks;
+        let head_bodies =
+            self.block_responses.iter().filter(|it| is_head(it)).flat_map(|it| &it.bodies);
+        let latest_slot = importer.get_latest_block_slot(context.now);
+        self.authentication.poll(head_bodies, &mut importer.chain, latest_slot)?;
+        let responses = (self.block_responses.iter().enumerate())
+            .filter(|(_, it)| !(is_head(it) && self.authentication.is_pending()));
         let Some((index, _)) = responses.min_by_key(|(_, it)| it.fetch.class) else {
             return Ok(());
         };
+        self.is_poll_due = true;
+        // The next request leaves before the step, or the download could not outrun the import.
+        if std::mem::take(&mut self.has_new_blocks) && !self.authentication.get_blocks().is_empty()
+        {
+            return Ok(());
+        }
         let response = &mut self.block_responses[index];
-        let previous_count = response.new_count;
-        let result = response.import_next_blocks(max_count, importer, context);
-        self.step_size.record_step(context.now, response.new_count - previous_count);
+        let (previous_count, body_count) = (response.new_count, response.bodies.len());
+        let authenticated = if is_head(response) { self.authentication.get_blocks() } else { &[] };
+        let step_kind = usize::from(!authenticated.is_empty());
+        let result =
+            response.import_next_blocks(max_counts[step_kind], authenticated, importer, context);
+        self.step_sizes[step_kind].record_step(context.now, response.new_count - previous_count);
+        match result {
+            _ if !is_head(response) => {}
+            Ok(()) => self.authentication.remove_blocks(body_count - response.bodies.len()),
+            Err(_) => self.authentication.discard_results(),
+        }
         if (result.is_err() || response.bodies.is_empty())
             && let Some(BlockResponse { fetch, new_count, last_block, .. }) =
                 self.block_responses.remove(index)
@@ -240,6 +268,7 @@ impl Sync {
             });
             if is_truncated || (result.is_err() && !self.is_probe(&fetch)) {
                 self.last_blocks[fetch.class as usize] = None;
+                self.discard_continuations(fetch.class, &importer.chain, context.now);
             }
             let claims = self.claims.get(&fetch.peer).filter(|_| new_count > 0);
             if fetch.class == FetchClass::OtherBlocks
@@ -250,6 +279,23 @@ impl Sync {
             self.conclude_fetch(&fetch, result, context)?;
         }
         Ok(())
+    }
+
+    /// Drops the queued responses of `class`, unless the first extends a held block. They were requested
+    /// after the blocks of one that has failed, so their peers have made no false claim.
+    fn discard_continuations(&mut self, class: FetchClass, chain: &Chain, now: Timestamp) {
+        let is_in_class = |response: &BlockResponse| response.fetch.class == class;
+        let first = self.block_responses.iter().find(|it| is_in_class(it));
+        let first_blocks = first.and_then(|it| it.decode_next_blocks(1).ok()).unwrap_or_default();
+        if class == FetchClass::HeadBlocks
+            && first_blocks.iter().any(|block| !chain.has_block(block.message.parent_root))
+        {
+            for response in self.block_responses.iter().filter(|it| is_in_class(it)) {
+                self.fetches.end_fetch(&response.fetch, Some(download::Failure::Obsolete), now);
+            }
+            self.block_responses.retain(|it| !is_in_class(it));
+            self.authentication.discard_results();
+        }
     }
 
     /// `result` has the number of new items.
@@ -354,18 +400,24 @@ impl BlockResponse {
         self.bodies.iter().take(max_count).map(|body| Decode::from_ssz_bytes(body)).collect()
     }
 
+    /// `authenticated` has the next blocks, or none.
     fn import_next_blocks(
         &mut self,
         max_count: usize,
+        authenticated: &[AuthenticatedBlock],
         importer: &mut Importer,
         context: &Context,
     ) -> Result<(), Failure> {
         let mut is_past_finality = false;
-        let blocks = self.decode_next_blocks(max_count)?;
+        let authenticated =
+            &authenticated[..authenticated.len().min(max_count).min(self.bodies.len())];
+        let blocks = match authenticated {
+            [] => self.decode_next_blocks(max_count)?,
+            _ => authenticated.iter().map(|it| it.get_block().clone()).collect(),
+        };
         for (index, block) in blocks.iter().enumerate() {
-            importer
-                .chain
-                .verify_ahead(&blocks[index..], importer.get_latest_block_slot(context.now));
+            let next_blocks = (&blocks[index..], authenticated.get(index..).unwrap_or_default());
+            importer.chain.verify_ahead(next_blocks, importer.get_latest_block_slot(context.now));
             let (slot, source) = (block.message.slot, Source::Response(self.fetch.peer));
             let has_child = self.bodies.len() > 1;
             let mut import = importer.import_block(block.clone(), source, has_child, context)?;

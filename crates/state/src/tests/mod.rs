@@ -2,6 +2,7 @@
 
 mod codec;
 mod ledger;
+mod lookahead;
 mod naive;
 mod rejection;
 mod summaries;

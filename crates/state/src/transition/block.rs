@@ -66,7 +66,7 @@ pub(super) fn apply_deferring_signatures(
     Ok((post_state, applied, signatures.into_inner()))
 }
 
-fn process_and_check_root(
+pub(super) fn process_and_check_root(
     state: &BeaconState,
     header: BeaconBlockHeader,
     block: &SignedBeaconBlock,
@@ -102,57 +102,69 @@ fn process_block(
     body: &BeaconBlockBody,
     verifier: Verifier,
 ) -> Result<(BeaconState, AppliedBlock), BlockError> {
-    let Verifier { config, check } = verifier;
-    let parent_slot = pre_state.fields.latest_block_header.slot;
-    if header.slot <= parent_slot {
-        return Err(BlockError::SlotNotAfterParent { slot: header.slot, parent_slot });
-    }
+    pre_state.check_slot_order(&header)?;
     let mut state = pre_state.clone();
-    process_slots(&mut state, header.slot, config)?;
-    state.check_header(&header)?;
-    state.process_randao(&body.randao_reveal, verifier)?;
-
-    let in_field = |field| move |cause| BlockError::Operation { field, cause };
-    let bid = &body.signed_execution_payload_bid;
-    let parent_status = check_bid(&state, bid, config, check).map_err(in_field("bid"))?;
-    state.reserve_bid_value(&bid.message);
-    state.process_operations(&body.operations, verifier)?;
-    for slashing in &body.proposer_slashings {
-        state
-            .process_proposer_slashing(slashing, verifier)
-            .map_err(in_field("proposer slashing"))?;
-    }
-    for slashing in &body.attester_slashings {
-        state
-            .process_attester_slashing(slashing, verifier)
-            .map_err(in_field("attester slashing"))?;
-    }
-    if parent_status == PayloadStatus::Full {
-        state.confirm_parent_payment();
-    }
-    for attestation in &body.attestations {
-        state
-            .process_attestation(attestation, parent_status, verifier)
-            .map_err(in_field("attestation"))?;
-    }
-    for attestation in &body.payload_attestations {
-        check_payload_attestation(&state, attestation, config, check)
-            .map_err(in_field("payload attestation"))?;
-    }
-    state.process_sync_aggregate(&body.sync_aggregate, verifier)?;
-
-    // Everything above reads these fields as the parent's.
-    state.record_period_finality();
-    state.select_ptc();
-    state.fields.latest_bid = Hashed::new(bid.message);
-    state.fields.latest_block_header = BeaconBlockHeader { state_root: Root::ZERO, ..header };
-
+    process_slots(&mut state, header.slot, verifier.config)?;
+    let parent_status = state.process_body(&header, body, verifier)?;
     let field_roots = state.get_field_roots();
     header.state_root = merkleize_fields(&field_roots);
     Ok((state, AppliedBlock { root: header.tree_hash_root(), header, field_roots, parent_status }))
 }
 
 impl BeaconState {
+    pub(super) fn check_slot_order(&self, header: &BeaconBlockHeader) -> Result<(), BlockError> {
+        let parent_slot = self.fields.latest_block_header.slot;
+        if header.slot <= parent_slot {
+            return Err(BlockError::SlotNotAfterParent { slot: header.slot, parent_slot });
+        }
+        Ok(())
+    }
+
+    /// Applies a block of the state's slot, and returns the branch of its parent that it extends.
+    pub(super) fn process_body(
+        &mut self,
+        header: &BeaconBlockHeader,
+        body: &BeaconBlockBody,
+        verifier: Verifier,
+    ) -> Result<PayloadStatus, BlockError> {
+        let Verifier { config, check } = verifier;
+        self.check_header(header)?;
+        self.process_randao(&body.randao_reveal, verifier)?;
+
+        let in_field = |field| move |cause| BlockError::Operation { field, cause };
+        let bid = &body.signed_execution_payload_bid;
+        let parent_status = check_bid(self, bid, config, check).map_err(in_field("bid"))?;
+        self.reserve_bid_value(&bid.message);
+        self.process_operations(&body.operations, verifier)?;
+        for slashing in &body.proposer_slashings {
+            self.process_proposer_slashing(slashing, verifier)
+                .map_err(in_field("proposer slashing"))?;
+        }
+        for slashing in &body.attester_slashings {
+            self.process_attester_slashing(slashing, verifier)
+                .map_err(in_field("attester slashing"))?;
+        }
+        if parent_status == PayloadStatus::Full {
+            self.confirm_parent_payment();
+        }
+        for attestation in &body.attestations {
+            self.process_attestation(attestation, parent_status, verifier)
+                .map_err(in_field("attestation"))?;
+        }
+        for attestation in &body.payload_attestations {
+            check_payload_attestation(self, attestation, config, check)
+                .map_err(in_field("payload attestation"))?;
+        }
+        self.process_sync_aggregate(&body.sync_aggregate, verifier)?;
+
+        // Everything above reads these fields as the parent's.
+        self.record_period_finality();
+        self.select_ptc();
+        self.fields.latest_bid = Hashed::new(bid.message);
+        self.fields.latest_block_header = BeaconBlockHeader { state_root: Root::ZERO, ..*header };
+        Ok(parent_status)
+    }
+
     fn check_header(&self, header: &BeaconBlockHeader) -> Result<(), BlockError> {
         let expected = self.get_latest_block_root();
         if header.parent_root != expected {
@@ -171,7 +183,12 @@ impl BeaconState {
     fn process_randao(&mut self, reveal: &Signature, verifier: Verifier) -> Result<(), BlockError> {
         let key = self.registry.get_validator_key(self.get_current_proposer().into());
         verifier
-            .verify(key, Domain::Randao(self.get_epoch()), || pack_u64(self.get_epoch()), reveal)
+            .verify_coverable(
+                key,
+                Domain::Randao(self.get_epoch()),
+                || pack_u64(self.get_epoch()),
+                reveal,
+            )
             .map_err(|_| BlockError::InvalidSignature("randao_reveal"))?;
         self.fields.randao_mix = mix_randao(self.fields.randao_mix, reveal);
         Ok(())

@@ -9,6 +9,7 @@ mod epoch;
 mod exits;
 mod finality;
 mod ledger_operations;
+mod lookahead;
 mod majority;
 mod operations;
 mod parallel;
@@ -24,13 +25,14 @@ mod verifier;
 mod withdrawals;
 
 use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
-use cassowary_types::{NetworkConfig, Slot, TreeHash};
+use cassowary_types::{BeaconBlockHeader, NetworkConfig, Slot, TreeHash};
 
 pub use attestation::{check_attestation, find_new_participants};
 pub use block::{AppliedBlock, apply_block, complete_block};
 pub use ledger_operations::{admit_operation, check_operation, select_operations};
+pub use lookahead::{AuthenticatedBlock, COVERING_BLOCK_COUNT, Lookahead};
 pub use operations::{check_bid, check_payload_attestation};
-pub use parallel::{VerifiedBlock, verify_blocks};
+pub use parallel::{VerifiedBlock, apply_authenticated_blocks, verify_blocks};
 pub use payments::check_bid_funds;
 pub(crate) use proofs::SignatureCache;
 pub use reward_reports::{BlockRewards, EpochRewards, VoteReward};
@@ -50,14 +52,24 @@ pub fn process_slots(
     slot: Slot,
     config: &NetworkConfig,
 ) -> Result<(), StateError> {
-    if slot < state.fields.slot || slot > MAX_SLOT {
-        return Err(state.create_slot_error(slot));
-    }
     if slot == state.fields.slot {
         return Ok(());
     }
-    state.fields.latest_block_header = state.get_latest_block_header();
-    let block_root = state.fields.latest_block_header.tree_hash_root();
+    advance_slots(state, state.get_latest_block_header(), slot, config)
+}
+
+/// Like `process_slots`, given the result of `get_latest_block_header`, which hashes the state.
+fn advance_slots(
+    state: &mut BeaconState,
+    latest_header: BeaconBlockHeader,
+    slot: Slot,
+    config: &NetworkConfig,
+) -> Result<(), StateError> {
+    if slot < state.fields.slot || slot > MAX_SLOT {
+        return Err(state.create_slot_error(slot));
+    }
+    state.fields.latest_block_header = latest_header;
+    let block_root = latest_header.tree_hash_root();
     if state.fields.slot == 0 {
         state.fields.genesis_block_root = block_root;
     }

@@ -38,7 +38,11 @@ pub fn check_bid<'a>(
         .ok_or(OperationError::UnknownIndex(bid.builder_index))?;
     super::check_bid_funds(state, bid)?;
     let verifier = Verifier { config, check: signature_check.into() };
-    verifier.verify([key], Domain::Builder, || bid.tree_hash_root(), &signed_bid.signature)?;
+    let (compute_root, signature) = (|| bid.tree_hash_root(), &signed_bid.signature);
+    match state.ledger.is_some() && bid.value > 0 {
+        true => verifier.verify([key], Domain::Builder, compute_root, signature)?,
+        false => verifier.verify_coverable(Some(key), Domain::Builder, compute_root, signature)?,
+    }
     Ok(status)
 }
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use cassowary_types::{BeaconBlockHeader, NetworkConfig, SignedBeaconBlock, get_epoch};
 use rayon::prelude::*;
 
-use super::block::apply_deferring_signatures;
-use super::process_slots;
+use super::block::{apply_deferring_signatures, process_and_check_root};
 use super::proofs::{PossessionClaim, verify_possession_claims};
+use super::verifier::{SignatureCheck, Verifier};
+use super::{AuthenticatedBlock, process_slots};
 use crate::{BeaconState, StateError};
 
 /// A block that passes `apply_block` with signatures, on the post-state of its parent.
@@ -27,21 +28,13 @@ pub fn verify_blocks(
     config: &NetworkConfig,
 ) -> Vec<VerifiedBlock> {
     let headers: Vec<_> = blocks.par_iter().map(|block| block.message.compute_header()).collect();
-    let (mut verified, mut are_signed) = (Vec::new(), vec![false; blocks.len()]);
-    let mut state = state.clone();
-    rayon::in_place_scope(|scope| {
-        for ((block, header), is_signed) in blocks.iter().zip(headers).zip(&mut are_signed) {
-            if get_epoch(header.slot) > state.get_epoch()
-                && enter_epoch(&mut state, &header, config, scope).is_err()
-            {
-                break;
-            }
-            let Ok((post_state, _, mut signatures)) =
-                apply_deferring_signatures(&state, header, block, config)
-            else {
-                break;
-            };
-            let registry = post_state.registry.clone();
+    let mut are_signed = vec![false; blocks.len()];
+    let mut verified = rayon::in_place_scope(|scope| {
+        let mut results = are_signed.iter_mut();
+        apply_blocks(state, blocks.iter().zip(headers), config, scope, |state, header, block| {
+            let (post_state, _, mut signatures) =
+                apply_deferring_signatures(state, header, block, config).ok()?;
+            let (registry, is_signed) = (post_state.registry.clone(), results.next()?);
             scope.spawn(move |_| {
                 signatures.add_proposer_signature(&header, block.signature, config);
                 *is_signed = signatures.verify(&registry, config.signature_scheme);
@@ -51,12 +44,48 @@ pub fn verify_blocks(
                     verify_possession_claims(&claims, &registry, config.signature_scheme);
                 }
             });
-            state = post_state.clone();
-            verified.push(VerifiedBlock { block: block.clone(), header, post_state });
-        }
+            Some(post_state)
+        })
     });
     verified.truncate(are_signed.iter().take_while(|is_signed| **is_signed).count());
     verified
+}
+
+/// Like `verify_blocks`, without the signatures.
+pub fn apply_authenticated_blocks(
+    state: &BeaconState,
+    blocks: &[AuthenticatedBlock],
+    config: &NetworkConfig,
+) -> Vec<VerifiedBlock> {
+    let verifier = Verifier { config, check: SignatureCheck::Skipped };
+    let blocks = blocks.iter().map(|it| (&it.block, it.header));
+    rayon::in_place_scope(|scope| {
+        apply_blocks(state, blocks, config, scope, |state, header, block| {
+            Some(process_and_check_root(state, header, block, verifier).ok()?.0)
+        })
+    })
+}
+
+/// Ends before the first block for which `apply_block` returns no post-state.
+fn apply_blocks<'a>(
+    state: &BeaconState,
+    blocks: impl Iterator<Item = (&'a Arc<SignedBeaconBlock>, BeaconBlockHeader)>,
+    config: &NetworkConfig,
+    scope: &rayon::Scope,
+    mut apply_block: impl FnMut(
+        &BeaconState,
+        BeaconBlockHeader,
+        &'a SignedBeaconBlock,
+    ) -> Option<BeaconState>,
+) -> Vec<VerifiedBlock> {
+    let mut state = state.clone();
+    Vec::from_iter(blocks.map_while(|(block, header)| {
+        if get_epoch(header.slot) > state.get_epoch() {
+            enter_epoch(&mut state, &header, config, scope).ok()?;
+        }
+        state = apply_block(&state, header, block)?;
+        Some(VerifiedBlock { block: block.clone(), header, post_state: state.clone() })
+    }))
 }
 
 /// Advances `state` to the slot of `header`, hashes the new balances on all cores, and starts the

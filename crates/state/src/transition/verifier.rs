@@ -26,7 +26,9 @@ enum Signers {
     Keys(Vec<PublicKey>),
     /// Registered validators, whose keys are read only by the thread that verifies.
     Validators(Vec<ValidatorIndex>),
-    /// A committee, and positions in it.
+    /// See `Verifier::verify_coverable`.
+    CoverableKey(PublicKey),
+    /// A committee, and positions in it. These are votes, and coverable too.
     Members(Vec<ValidatorIndex>, PositionSet),
 }
 
@@ -47,11 +49,18 @@ impl DeferredSignatures {
         self.0.push((signers, message, signature));
     }
 
+    /// Leaves in `other` only the signatures that a `Lookahead` may omit.
+    pub(super) fn take_uncoverable_signatures(&mut self, other: &mut Self) {
+        let is_coverable = |it: &_| matches!(it, Signers::CoverableKey(_) | Signers::Members(..));
+        self.0.extend(other.0.extract_if(.., |(signers, ..)| !is_coverable(signers)));
+    }
+
     pub(super) fn verify(&self, registry: &Registry, scheme: SignatureScheme) -> bool {
         let mut batch = AggregateBatch::new(scheme);
         for (signers, message, signature) in &self.0 {
             match signers {
                 Signers::Keys(keys) => batch.add_keys(keys, *message, signature),
+                Signers::CoverableKey(key) => batch.add_keys([key], *message, signature),
                 Signers::Validators(indices) => {
                     let keys = registry.iter_validator_keys(indices.iter().copied());
                     batch.add_keys(keys, *message, signature)
@@ -97,6 +106,22 @@ impl Verifier<'_> {
         require(is_valid, OperationError::InvalidSignature)
     }
 
+    /// Like `verify`, for a signature that moves no funds. A `Lookahead` omits it in a covered block.
+    pub fn verify_coverable(
+        self,
+        key: Option<&PublicKey>,
+        domain: Domain,
+        compute_root: impl FnOnce() -> Root,
+        signature: &Signature,
+    ) -> Result<(), OperationError> {
+        let (SignatureCheck::Deferred(signatures), Some(key)) = (self.check, key) else {
+            return self.verify(key, domain, compute_root, signature);
+        };
+        let message = self.config.get_signing_root(domain, compute_root());
+        signatures.borrow_mut().0.push((Signers::CoverableKey(*key), message, *signature));
+        Ok(())
+    }
+
     /// Like `verify`, with the keys of those `members` whose bit is set. Bit 0 of `bits` stands for
     /// `first_position`.
     pub fn verify_members(
@@ -107,8 +132,8 @@ impl Verifier<'_> {
         compute_root: impl FnOnce() -> Root,
         signature: &Signature,
     ) -> Result<(), OperationError> {
-        match (self.check, self.config.signature_scheme) {
-            (SignatureCheck::Deferred(signatures), SignatureScheme::Bls) => {
+        match self.check {
+            SignatureCheck::Deferred(signatures) => {
                 let positions = PositionSet::from_bytes(first_position, bits);
                 let message = self.config.get_signing_root(domain, compute_root());
                 let signers = Signers::Members(members.to_vec(), positions);

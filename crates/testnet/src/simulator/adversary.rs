@@ -153,6 +153,9 @@ impl Adversary {
         let driver = hosts[self.host].process.as_ref().map(|process| &process.driver);
         let is_connected = |host: &HostIndex| driver.is_some_and(|it| it.is_connected(*host));
         let (host, peers) = (self.host, (0..hosts.len()).filter(is_connected).collect());
+        if let Some(process) = &mut hosts[self.host].process {
+            process.driver.is_swapping_signatures = self.attack == Some(Attack::SwappedSignatures);
+        }
         let Some(process) = hosts[self.host].get_node_process() else { return Ok(()) };
         let Some(node) = &mut process.node else { return Ok(()) };
         let (head, finalized) =

@@ -10,6 +10,7 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::*;
 
 use super::endpoint::{TIMER_RESOLUTION, drain_datagrams, get_address};
+use super::forger::swap_proposer_signatures;
 use super::keyless_attacker::record_publication;
 use super::network::{Event, Input, Network};
 use super::scenario::{HostIndex, VoteDelay};
@@ -31,6 +32,8 @@ pub struct CoreDriver {
     has_input: bool,
     /// Whether the requests of the node's relay of nonces are dropped.
     pub is_flooding: bool,
+    /// See `Attack::SwappedSignatures`.
+    pub is_swapping_signatures: bool,
     buffer: Vec<u8>,
 }
 
@@ -49,6 +52,7 @@ impl CoreDriver {
             timer_time: Timestamp::MAX,
             has_input: true,
             is_flooding: false,
+            is_swapping_signatures: false,
             buffer: Vec::new(),
         }
     }
@@ -112,9 +116,14 @@ impl CoreDriver {
     pub fn run_command(
         &mut self,
         channel: ChannelId,
-        command: NetworkCommand,
+        mut command: NetworkCommand,
         network: &mut Network,
     ) {
+        if let NetworkCommand::Respond { result: Ok(body), .. } = &mut command
+            && self.is_swapping_signatures
+        {
+            swap_proposer_signatures(body, network);
+        }
         match &command {
             NetworkCommand::Publish { topic, body } => {
                 record_publication(self.host, *topic, body, network);

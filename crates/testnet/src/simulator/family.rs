@@ -88,6 +88,8 @@ pub enum Family {
     Reads,
     /// Running nodes delete keys and import them again, among rollbacks, partitions and pauses.
     KeyChanges,
+    /// A node returns after six epochs, beside a peer that swaps the proposers' signatures of finalized blocks.
+    ForwardSync,
 }
 
 impl Family {

@@ -1,11 +1,27 @@
 //! Puts a hostile history peer on the simulated network.
 
+use bytes::Bytes;
 use cassowary_network::ChannelId;
+use cassowary_state::COVERING_BLOCK_COUNT;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
+use cassowary_types::{Decode, Encode, SignedBeaconBlock};
+use rand::RngExt;
 
 use super::core_driver::CoreDriver;
 use super::network::Network;
 use crate::hostile::history::{Forger, Reply};
+
+/// Forges `response` if it has enough blocks for a `Lookahead`.
+pub fn swap_proposer_signatures(response: &mut Bytes, network: &mut Network) {
+    let mut blocks = Vec::<SignedBeaconBlock>::from_ssz_bytes(response).unwrap_or_default();
+    if blocks.len() >= COVERING_BLOCK_COUNT {
+        let index = network.random.random_range(1..blocks.len());
+        (blocks[index - 1].signature, blocks[index].signature) =
+            (blocks[index].signature, blocks[index - 1].signature);
+        network.counters.increment("swapped_signatures");
+        *response = blocks.as_ssz_bytes().into();
+    }
+}
 
 /// Returns whether a peer that was lied to has disconnected, which calls for a new identity.
 pub fn serve_forgeries(

@@ -161,6 +161,8 @@ pub enum Attack {
     StaleFlood,
     /// Claims finality, blocks and votes that it does not deliver.
     FalseStatus,
+    /// Swaps two proposers' signatures in each long response with blocks.
+    SwappedSignatures,
     /// Splits the nodes between two blocks, and releases saved votes to keep each side on its own.
     Balancing,
     /// Withholds its block and votes until the next honest proposer has built on the parent.

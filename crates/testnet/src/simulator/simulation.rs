@@ -246,7 +246,12 @@ impl<'a> Simulation<'a> {
                 world.checker.convergence.has_flood |= attack == Some(Attack::StaleFlood);
                 world.checker.convergence.is_attacked = !matches!(
                     attack,
-                    None | Some(Attack::Withholding | Attack::LateVotes | Attack::FalseStatus)
+                    None | Some(
+                        Attack::Withholding
+                            | Attack::LateVotes
+                            | Attack::FalseStatus
+                            | Attack::SwappedSignatures
+                    )
                 );
             }
             Fault::Publisher(index, fault) => {

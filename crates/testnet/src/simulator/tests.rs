@@ -270,6 +270,11 @@ fn promises_hold_and_equivocators_are_slashed_under_byzantine_validators() {
 }
 
 #[test]
+fn returning_node_stores_no_block_with_a_swapped_signature() {
+    check_seeds(Family::ForwardSync, [0], "swapped_signatures");
+}
+
+#[test]
 fn promises_hold_under_combined_faults() {
     check_seeds(Family::Mixed, [3, 4, 5, 6, 13_925, 106_831], "partitions pauses power_losses");
 }

@@ -89,6 +89,23 @@ fn hostile_majority_delays_a_sync_by_a_bounded_time_per_peer() {
 }
 
 #[test]
+fn forged_response_in_a_full_queue_bans_only_its_sender_and_is_not_stored() {
+    let blocks = create_builder().build_blocks(3000).unwrap();
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(2, Behaviour::Honest);
+    network.add_peers(2, Behaviour::SwappingSignatures);
+    network.client.job_time += Duration::from_secs(5);
+    while network.client.sync.block_responses.len() < MAX_QUEUED_RESPONSE_COUNT {
+        assert!(!network.has_server_head(), "the import did not wait for the job");
+        network.run_step();
+    }
+    network.run_until_synced();
+    assert!(!network.banned_peers.is_empty());
+    let store = network.client.importer.chain.get_store();
+    assert!(blocks.iter().all(|it| store.read_block(it.root).unwrap() == Some(it.block.clone())));
+}
+
+#[test]
 fn unreachable_block_counts_only_over_an_epoch_after_the_last_held_majority() {
     let blocks = create_builder().build_blocks(600).unwrap();
     let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cassowary_state::BuiltBlock;
 use cassowary_storage::{ChainStore, MemoryDisk};
-use cassowary_types::Attestation;
+use cassowary_types::{Attestation, SignedBeaconBlock};
 
 use super::*;
 use crate::chain::Chain;
@@ -23,6 +23,8 @@ pub struct Host {
     pub importer: Importer,
     commands: Vec<NetworkCommand>,
     now: Timestamp,
+    /// Until this time, no blocks are authenticated.
+    pub job_time: Timestamp,
 }
 
 impl Host {
@@ -32,8 +34,13 @@ impl Host {
         let store = ChainStore::open(Arc::new(MemoryDisk::default()), config).unwrap();
         store.initialize(builder.get_anchor()).unwrap();
         let importer = Importer::new(Chain::open(config.clone(), store).unwrap(), Pools::new());
-        let mut host =
-            Self { sync: Sync::new(config.clone(), now), importer, commands: Vec::new(), now };
+        let mut host = Self {
+            sync: Sync::new(config.clone(), now),
+            importer,
+            commands: Vec::new(),
+            now,
+            job_time: now,
+        };
         host.import_blocks(blocks);
         host
     }
@@ -64,6 +71,9 @@ impl Host {
             self.importer.import_ready(context).unwrap();
             self.importer.chain.update_head().unwrap();
             self.sync.poll(&mut self.importer, context).unwrap();
+            if self.now >= self.job_time {
+                self.sync.run_authentication_job();
+            }
             self.importer.chain.update_head().unwrap();
             if self.sync.get_next_deadline(self.now) > self.now
                 && !self.importer.has_ready_messages()
@@ -116,6 +126,8 @@ pub enum Behaviour {
     Legacy,
     /// It flips a bit in the last piece of a payload of 10 MB.
     ForgingLastPiece,
+    /// It swaps the proposers' signatures of the last two blocks of a response with over 128.
+    SwappingSignatures,
     /// For payloads, it sends as many bytes as the request allows at this rate, and poses as a 0.5.3 peer if
     /// `is_legacy`. It then stalls or resets the stream.
     Streaming {
@@ -195,7 +207,17 @@ impl Network {
                 piece[0] ^= 1;
                 (Ok(piece.into()), ROUND_TRIP)
             }
-            Behaviour::Legacy | Behaviour::ForgingLastPiece => (result, ROUND_TRIP),
+            Behaviour::SwappingSignatures if request.service == Service::FinalizedBlocks => {
+                let mut blocks =
+                    Vec::<SignedBeaconBlock>::from_ssz_bytes(&result.unwrap()).unwrap();
+                if let Some([.., first, second]) = blocks.get_mut(127..) {
+                    std::mem::swap(&mut first.signature, &mut second.signature);
+                }
+                (Ok(blocks.as_ssz_bytes().into()), ROUND_TRIP)
+            }
+            Behaviour::Legacy | Behaviour::ForgingLastPiece | Behaviour::SwappingSignatures => {
+                (result, ROUND_TRIP)
+            }
             Behaviour::Overloaded => (result, ROUND_TRIP * if is_status { 5 } else { 30 }),
             _ if is_status => (result, ROUND_TRIP),
             Behaviour::Honest | Behaviour::RateLimited { .. } | Behaviour::Streaming { .. } => {
@@ -250,7 +272,10 @@ impl Network {
                     self.transfers.retain(|it| it.request.id != id)
                 }
                 NetworkCommand::ReportPeer { peer, offense: Offense::InvalidData, .. }
-                    if self.peers[usize::from(peer.0[0])] == Behaviour::ForgingLastPiece =>
+                    if matches!(
+                        self.peers[usize::from(peer.0[0])],
+                        Behaviour::ForgingLastPiece | Behaviour::SwappingSignatures
+                    ) =>
                 {
                     let Host { sync, commands, now, .. } = &mut self.client;
                     sync.remove_peer(peer, &mut Context { now: *now, commands });

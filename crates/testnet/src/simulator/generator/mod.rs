@@ -1,5 +1,6 @@
 //! Draws a scenario from a seed.
 
+mod absence;
 mod publishing;
 mod reads;
 mod recovery;
@@ -128,6 +129,7 @@ impl Generator {
         let byzantine_count = match family {
             Family::Balancing | Family::ExAnte | Family::Flapping => (validator_count - 1) / 3,
             Family::Byzantine => random.random_range(8..validator_count / 3),
+            Family::ForwardSync => 4,
             Family::Mixed if random.random() => random.random_range(4..validator_count / 4),
             _ => 0,
         };
@@ -154,6 +156,7 @@ impl Generator {
             Family::Join if fixture == FixtureKind::Long && random.random_ratio(1, 4) => {
                 PERIOD_BOUNDARY_JOIN_EPOCHS
             }
+            Family::ForwardSync => 7,
             Family::Isolation => 10,
             Family::Stall => 352,
             _ => random.random_range(1..=2),
@@ -236,6 +239,7 @@ impl Generator {
             Family::Signer => self.add_signer_faults(),
             Family::SignerFailover => self.add_signer_failovers(),
             Family::Reads => self.add_reader(),
+            Family::ForwardSync => self.add_forward_sync(whole_run),
             Family::KeyChanges => self.add_key_changes(),
             Family::HostileSeals => self.add_interval(
                 whole_run,
@@ -280,22 +284,7 @@ impl Generator {
                     Fault::Reveal(RevealPolicy::Timely),
                 );
             }
-            Family::Isolation if self.random.random() => {
-                let host = self.draw_host();
-                let (side, others) = self.split_hosts(|index| index == host);
-                self.add_interval(
-                    whole_run,
-                    Fault::Partition(vec![(side, others), (others, side)]),
-                    Fault::Partition(Vec::new()),
-                );
-            }
-            Family::Isolation => {
-                let crash = Fault::Crash(
-                    self.draw_host(),
-                    Crash { downtime: whole_run.1 - whole_run.0, ..Crash::EXIT },
-                );
-                self.scenario.faults.push((whole_run.0, crash));
-            }
+            Family::Isolation => self.add_isolation(whole_run),
             Family::Stall => {
                 let crash = Crash { downtime: whole_run.1 - whole_run.0, ..Crash::EXIT };
                 self.scenario

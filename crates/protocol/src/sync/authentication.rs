@@ -1,0 +1,132 @@
+//! Runs a `Lookahead` over the queued responses of `FetchClass::HeadBlocks`, as a job beside their import.
+//! Those responses are one sequence of blocks, which is imported from its front.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cassowary_state::{AuthenticatedBlock, BeaconState, COVERING_BLOCK_COUNT, Lookahead};
+use cassowary_storage::{DiskJob, JobQueue, StorageError};
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::{Decode, NetworkConfig, SignedBeaconBlock, Slot};
+
+use super::messages::Body;
+use crate::chain::Chain;
+
+struct Outcome {
+    blocks: Vec<AuthenticatedBlock>,
+    /// See `Authentication::refused_count`.
+    refused_count: usize,
+    lookahead: Lookahead,
+}
+
+#[derive(Default)]
+pub struct Authentication {
+    job_queue: JobQueue<Outcome>,
+    /// Whether the job's blocks have left the sequence.
+    is_job_obsolete: bool,
+    /// The front of the sequence.
+    blocks: VecDeque<AuthenticatedBlock>,
+    /// The blocks after them that a job could not authenticate. They are verified in full.
+    refused_count: usize,
+    /// It is at the last of `blocks`, unless a job has it.
+    lookahead: Option<Lookahead>,
+}
+
+fn decode_block(body: &Body) -> Option<Arc<SignedBeaconBlock>> {
+    Decode::from_ssz_bytes(body).ok()
+}
+
+/// Only a chain with a block in about every second slot is examined. A sparser one is rarely covered, and
+/// its skipped epochs are charged to a budget that only the import has.
+fn examine_bodies(
+    mut lookahead: Lookahead,
+    bodies: &[Body],
+    latest_slot: Slot,
+    finalized_state: &BeaconState,
+    config: &NetworkConfig,
+) -> Outcome {
+    let max_slots = (lookahead.get_slot() + SLOTS_PER_EPOCH..).step_by(2);
+    let candidates = Vec::from_iter(bodies.iter().zip(max_slots).map_while(|(body, max_slot)| {
+        decode_block(body).filter(|block| block.message.slot <= max_slot.min(latest_slot))
+    }));
+    let blocks = lookahead.authenticate_blocks(&candidates, finalized_state, config);
+    let refused_count = bodies.len().min(candidates.len() + 1) - blocks.len();
+    Outcome { blocks, refused_count, lookahead }
+}
+
+impl Authentication {
+    /// Applies the result of an ended job, and starts the next. `bodies` is the sequence.
+    pub fn poll<'a>(
+        &mut self,
+        bodies: impl Iterator<Item = &'a Body> + Clone,
+        chain: &mut Chain,
+        latest_slot: Slot,
+    ) -> Result<(), StorageError> {
+        if let Some(outcome) = self.job_queue.take_result()?
+            && !std::mem::take(&mut self.is_job_obsolete)
+        {
+            let (block_count, refused_count) = (outcome.blocks.len(), outcome.refused_count);
+            tracing::debug!(block_count, refused_count, "authenticated fetched blocks");
+            metrics::counter!("cassowary_sync_authenticated_blocks_total")
+                .increment(block_count as u64);
+            self.blocks.extend(outcome.blocks);
+            (self.refused_count, self.lookahead) = (refused_count, Some(outcome.lookahead));
+        }
+        if self.blocks.is_empty() || self.refused_count > 0 {
+            self.lookahead = None;
+        }
+        let bodies = bodies.skip(self.blocks.len());
+        if !self.job_queue.is_idle()
+            || self.refused_count > 0
+            || bodies.clone().nth(COVERING_BLOCK_COUNT - 1).is_none()
+        {
+            return Ok(());
+        }
+        let Some(lookahead) = self.lookahead.take().or_else(|| {
+            let first_blocks = Vec::from_iter(bodies.clone().take(2).map_while(decode_block));
+            chain.find_parent_state(&first_blocks).map(|state| Lookahead::new(&state))
+        }) else {
+            return Ok(());
+        };
+        let (bodies, config) = (Vec::from_iter(bodies.cloned()), chain.get_config().clone());
+        let finalized_state = chain.get_finalized_anchor().state.clone();
+        self.job_queue.add_job(move || {
+            // In the global pool, the import's short tasks would wait behind all of this job's.
+            let pool = rayon::ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?;
+            Ok(pool.install(|| {
+                examine_bodies(lookahead.clone(), &bodies, latest_slot, &finalized_state, &config)
+            }))
+        });
+        Ok(())
+    }
+
+    /// Returns the job, once.
+    pub fn take_job(&mut self) -> Option<DiskJob> {
+        self.job_queue.take_job()
+    }
+
+    /// Returns whether the front of the sequence waits for the job.
+    pub fn is_pending(&self) -> bool {
+        self.blocks.is_empty() && !self.job_queue.is_idle() && !self.is_job_obsolete
+    }
+
+    /// Returns the authenticated blocks at the front of the sequence.
+    pub fn get_blocks(&mut self) -> &[AuthenticatedBlock] {
+        self.blocks.make_contiguous()
+    }
+
+    /// Records that the first `block_count` blocks have left the sequence. They are either all authenticated,
+    /// or none is.
+    pub fn remove_blocks(&mut self, block_count: usize) {
+        match self.blocks.is_empty() {
+            true => self.refused_count = self.refused_count.saturating_sub(block_count),
+            false => drop(self.blocks.drain(..block_count)),
+        }
+    }
+
+    /// Records that blocks have left the sequence without an import.
+    pub fn discard_results(&mut self) {
+        let job_queue = std::mem::take(&mut self.job_queue);
+        *self = Self { is_job_obsolete: !job_queue.is_idle(), job_queue, ..Self::default() };
+    }
+}
