@@ -10,10 +10,15 @@ use cassowary_types::{
 };
 use parking_lot::Mutex;
 
-use crate::{MAX_VERIFIED_MESSAGE_COUNT, MAX_VERIFIED_PART_BYTES, Registry};
+use crate::{KeyList, MAX_VERIFIED_MESSAGE_COUNT, MAX_VERIFIED_PART_BYTES, Registry};
 
-/// A committee's validators, by position.
-type Members = Arc<[ValidatorIndex]>;
+/// A committee's validators, by position, and their keys. Blocks that are not verified yet can have registered
+/// other keys under the same indices.
+#[derive(Clone)]
+struct Members {
+    indices: Arc<[ValidatorIndex]>,
+    keys: Arc<KeyList>,
+}
 
 struct Part {
     signer_count: usize,
@@ -55,15 +60,20 @@ impl VerifiedParts {
     fn record(&self, message: Root, members: Members, part: Part) {
         let mut groups = self.0.lock();
         let index = groups.iter().position(|group| group.message == message).unwrap_or_else(|| {
-            let (members, size_bytes) = (members.clone(), size_of_val(&*members));
+            let (members, size_bytes) = (members.clone(), size_of_val(&*members.indices));
             groups.push_front(Group { message, members, parts: Vec::new(), size_bytes });
             0
         });
         let group = &mut groups[index];
         // Forks can have different committees for one message. The first one keeps the group.
-        if (Arc::ptr_eq(&group.members, &members) || group.members == members)
+        let Members { indices, keys } = members;
+        if (Arc::ptr_eq(&group.members.indices, &indices) || group.members.indices == indices)
+            && group.members.keys.is_consistent_with(&keys)
             && group.parts.iter().all(|other| other.signers != part.signers)
         {
+            if keys.len() > group.members.keys.len() {
+                group.members.keys = keys;
+            }
             group.size_bytes += size_of::<Part>() + part.signers.get_heap_bytes();
             let index = group.parts.partition_point(|it| it.signer_count >= part.signer_count);
             group.parts.insert(index, part);
@@ -117,14 +127,18 @@ impl AggregateBatch {
         }
         let mut other_signers = signers.clone();
         let (known_members, parts) = (registry.caches.verified_parts.0.lock().iter())
-            .find(|group| group.message == message && *group.members == *members)
-            .map(|group| (group.members.clone(), group.select_parts(&mut other_signers)))
+            .find(|group| group.message == message && *group.members.indices == *members)
+            .filter(|group| group.members.keys.is_consistent_with(&registry.validators))
+            .map(|group| (group.members.indices.clone(), group.select_parts(&mut other_signers)))
             .unzip();
         let shared_members = known_members.or_else(|| {
             let mut earlier = self.aggregates.iter().flatten().rev();
-            earlier.find(|it| it.0 == message && *it.1 == *members).map(|it| it.1.clone())
+            earlier
+                .find(|it| it.0 == message && *it.1.indices == *members)
+                .map(|it| it.1.indices.clone())
         });
-        let shared_members = shared_members.unwrap_or_else(|| members.into());
+        let indices = shared_members.unwrap_or_else(|| members.into());
+        let shared_members = Members { indices, keys: registry.validators.clone() };
         self.aggregates.push(Some((message, shared_members, signers.clone())));
         let keys = registry.iter_validator_keys(other_signers.iter().map(|it| members[it]));
         self.batch.add_with_parts(&parts.unwrap_or_default(), keys, message, signature)
@@ -219,6 +233,35 @@ mod tests {
         // A failure leaves no part.
         for _ in 0..2 {
             assert!(!verify(&members, 10..11, message, sign(11..12)).0);
+        }
+    }
+
+    #[test]
+    fn part_counts_only_for_registries_with_the_keys_that_verified_it() {
+        let (registry, members) = (create_registry(), [0, 1, 16]);
+        let derive_key = |index| SCHEME.derive_public_key(&derive_secret_key(1, index));
+        let [real, forged] = [16, 99].map(|index| registry.extend([derive_key(index)], []));
+        let verify = |registry: &Registry, message, positions: Range<usize>, signers: &[_]| {
+            let (mut batch, positions) =
+                (AggregateBatch::new(SCHEME), PositionSet::from_positions(positions));
+            batch.add_aggregate(
+                registry,
+                (&members, &positions),
+                message,
+                &sign_members(signers, message),
+            );
+            (batch.verify(registry), batch.count_checks())
+        };
+        for (message, first_registry) in [(0xb1, &forged), (0xb2, &registry)] {
+            let message = Root::repeat_byte(message);
+            assert!(verify(first_registry, message, 0..2, &[0, 1]).0);
+            assert!(verify(&forged, message, 2..3, &[99]).0);
+            assert!(!verify(&real, message, 0..3, &[0, 1, 99]).0);
+            assert!(verify(&real, message, 0..3, &[0, 1, 16]).0);
+            assert_eq!(
+                verify(&forged.extend([derive_key(17)], []), message, 0..3, &[0, 1, 99]),
+                (true, 0)
+            );
         }
     }
 

@@ -106,6 +106,16 @@ impl KeyList {
         &self.chunks[index][..CHUNK_KEYS.min(self.length - index * CHUNK_KEYS)]
     }
 
+    /// Returns whether one of the two lists is a prefix of the other. It reads no chunk that they share.
+    pub(crate) fn is_consistent_with(&self, other: &Self) -> bool {
+        let is_chunk_consistent = |index: usize| {
+            self.chunks[index].is_shared_with(&other.chunks[index])
+                || self.get_chunk(index).iter().zip(other.get_chunk(index)).all(|it| it.0 == it.1)
+        };
+        std::ptr::eq(self, other)
+            || (0..self.chunks.len().min(other.chunks.len())).all(is_chunk_consistent)
+    }
+
     /// Returns the first `length` keys, or all if there are fewer.
     pub(crate) fn copy_prefix(&self, length: usize) -> Self {
         if length >= self.length {

@@ -17,14 +17,14 @@ use crate::{GenesisError, KeyList, MAX_LIST_LENGTH, RegisteredKey};
 /// The validator and builder keys of a state. A key gets its index only after finality, so of any two
 /// registries of a network, one is a prefix of the other. They share their chunks and caches.
 pub struct Registry {
-    validators: KeyList,
+    pub(crate) validators: Arc<KeyList>,
     builders: KeyList,
     pub(crate) caches: Arc<Caches>,
     /// With the list limits of version 1, and with those of version 2.
     roots: [OnceLock<Root>; 2],
 }
 
-/// Bounded caches whose entries hold for every state of a network.
+/// Bounded caches whose entries hold for every state of a network, also for one whose blocks are not verified yet.
 #[derive(Default)]
 pub(crate) struct Caches {
     pub shufflings: ShufflingCache<Vec<ValidatorIndex>>,
@@ -61,7 +61,7 @@ impl Registry {
     }
 
     fn new(validators: KeyList, builders: KeyList, caches: Arc<Caches>) -> Self {
-        Self { validators, builders, caches, roots: Default::default() }
+        Self { validators: Arc::new(validators), builders, caches, roots: Default::default() }
     }
 
     /// Returns the keys of `known` up to `counts`, followed by the given ones.
@@ -76,7 +76,7 @@ impl Registry {
             Some(known) => known.copy_prefix(counts),
             None => Self::new(KeyList::default(), KeyList::default(), Arc::default()),
         };
-        registry.validators.extend(validator_keys);
+        Arc::make_mut(&mut registry.validators).extend(validator_keys);
         registry.builders.extend(builder_keys);
         Arc::new(registry)
     }
@@ -116,8 +116,9 @@ impl Registry {
         validator_keys: impl IntoIterator<Item = PublicKey>,
         builder_keys: impl IntoIterator<Item = PublicKey>,
     ) -> Self {
-        let Self { mut validators, mut builders, caches, .. } =
+        let Self { validators, mut builders, caches, .. } =
             Arc::try_unwrap(self).unwrap_or_else(|shared| shared.copy_prefix(shared.get_counts()));
+        let mut validators = Arc::unwrap_or_clone(validators);
         validators.extend(validator_keys);
         builders.extend(builder_keys);
         Self::new(validators, builders, caches)
@@ -126,7 +127,7 @@ impl Registry {
     /// Returns a copy that shares only the cache whose entries name their keys and not their indices.
     pub(crate) fn with_private_caches(&self) -> Self {
         let caches = Caches { signatures: self.caches.signatures.clone(), ..Caches::default() };
-        Self::new(self.validators.clone(), self.builders.clone(), caches.into())
+        Self::new(KeyList::clone(&self.validators), self.builders.clone(), caches.into())
     }
 
     /// Returns the registry of the first `counts` keys, or `None` if it has fewer.
@@ -169,7 +170,7 @@ impl Registry {
         &'a self,
         indices: impl Iterator<Item = ValidatorIndex> + 'a,
     ) -> impl Iterator<Item = RegisteredKey<'a>> {
-        let list = &self.validators;
+        let list = &*self.validators;
         gather_keys(list, indices, |key| key.0[0] ^ key.0[47])
             .map(move |index| RegisteredKey { list, index })
     }
