@@ -1,8 +1,11 @@
-# F471 (open): a node without peers and with a later head takes its signer's presence
+# F471: A node without peers and with a later head took its signer's presence (fixed)
 
-As in [F470](F470-isolated-node-takes-presence.md), the whole network restarts, and one node reaches its signer but no peer. If that node has a block that the others lack,
-it outranks them in every slot. The signer's stake then counts for no other node, until the isolated node gets a peer or the operator stops it. Nothing slashable is signed.
+As in [F470](F470-isolated-node-takes-presence.md), the whole network restarts, and one node reaches its signer but no peer. If that node had a block that the others lacked,
+it outranked them in every slot, so the signer's stake counted for no other node. Nothing slashable was signed.
 
-Round-robin order across unequal ranks would let a stale node get an answer for its old head. A fix could pass the missing blocks through the signer.
+**Fix.** After 8 slots in which no attached node has its answer, all chains that justify the keys' recorded sources are equal, and get presence in round-robin order. The later block is
+then orphaned, as if its holder had lost power. A chain below those sources still yields: the keys could not vote on it, so its answer would only let a stale head be reported.
 
-Test: `known_issues::a_node_with_a_later_head_gets_every_nomination` in `signer/service/tests.rs`.
+Passing the missing blocks through the signer was rejected without a measurement, since the signer has no chain.
+
+**Test.** `node_with_a_later_head_and_no_answer_yields_to_the_chains_on_which_the_keys_can_vote`.

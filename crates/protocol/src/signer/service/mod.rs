@@ -50,6 +50,8 @@ pub struct SignerService {
     /// The keys that `Session::has_key_list` refers to.
     sent_key_list: Arc<KeyList>,
     clock_slot: Slot,
+    /// The consecutive slots in which nodes were attached, and none had its answer.
+    unanswered_slot_count: u64,
     /// The source for which the status holds.
     status_source_epoch: Epoch,
     /// Whether the sessions' `assignments` have to be counted.
@@ -73,6 +75,7 @@ impl SignerService {
             sessions: BTreeMap::new(),
             permit_state,
             requests: Requests::default(),
+            unanswered_slot_count: 0,
             status_source_epoch: 0,
             has_new_assignments: false,
         }
@@ -203,6 +206,10 @@ impl SignerService {
         let slot = self.config.get_slot_at(now);
         if std::mem::replace(&mut self.clock_slot, slot) != slot {
             self.sessions.values_mut().for_each(|session| session.request_count = 0);
+            let voters = Voters::select(&self.sessions, &self.config, now);
+            let is_unanswered = voters.iter_sessions().any(|session| !session.report.has_answer);
+            self.unanswered_slot_count =
+                if is_unanswered { self.unanswered_slot_count + 1 } else { 0 };
             self.has_new_assignments = true;
         }
         self.signer.apply_job_results()?;

@@ -16,6 +16,8 @@ const MAX_SLOT_REQUEST_COUNT: usize = 64;
 const MAX_WAIT_SLOTS: u32 = 2;
 /// For this many twelfths of a slot, a request yields to a minority of nodes with a better chain.
 const YIELD_TWELFTHS: u32 = 1;
+/// The node with the best chain has this many slots for its answer, which covers two nonce lifetimes.
+pub(super) const MAX_UNANSWERED_SLOT_COUNT: u64 = 8;
 
 #[derive(Debug)]
 struct WaitingRequest {
@@ -126,6 +128,16 @@ impl SignerService {
         waiting.due_time + self.config.get_slot_duration() * YIELD_TWELFTHS / 12
     }
 
+    /// While no node gets its answer, the one with the best chain can be cut off. All chains on which the keys could
+    /// vote are then equal, so that their nodes get presence in round-robin order.
+    fn rank_report(&self, report: &NodeReport, clock_slot: Slot) -> Rank {
+        let mut groups = self.signer.get_keys().iter_groups();
+        let is_equal = self.unanswered_slot_count > MAX_UNANSWERED_SLOT_COUNT
+            && !report.has_answer
+            && groups.all(|(bounds, _)| bounds.min_source_epoch <= report.justified_epoch);
+        if is_equal { Rank::MAX_UNANSWERED } else { Rank::new(report, clock_slot) }
+    }
+
     /// Returns the label under which `waiting` is counted if its wait does not end.
     fn find_wait_cause(&self, waiting: &WaitingRequest, now: Timestamp) -> Option<&'static str> {
         let (slot, duty) = waiting.request.get_duty();
@@ -142,10 +154,10 @@ impl SignerService {
         }
         let voters = Voters::select(&self.sessions, &self.config, now);
         let clock_slot = self.config.get_slot_at(now);
-        let rank = Rank::new(&waiting.report, clock_slot);
+        let rank = self.rank_report(&waiting.report, clock_slot);
         let identity = self.sessions.get(&waiting.session_id).map(|session| session.identity);
         let is_better = |other: &Session| {
-            Some(other.identity) != identity && Rank::new(&other.report, clock_slot) > rank
+            Some(other.identity) != identity && self.rank_report(&other.report, clock_slot) > rank
         };
         // One node can claim any rank, so a minority only delays the request.
         if voters.is_confirmed(is_better)
@@ -159,7 +171,7 @@ impl SignerService {
         let is_preferred = |other: &Session| {
             Some(other.identity) != identity
                 && Some(other.identity) == voters.select_round_robin(presence_slot)
-                && Rank::new(&other.report, clock_slot) == rank
+                && self.rank_report(&other.report, clock_slot) == rank
         };
         if !duty.needs_permit()
             && now < self.get_yield_end(waiting)

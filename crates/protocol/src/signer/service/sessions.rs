@@ -28,6 +28,16 @@ pub struct Rank {
 }
 
 impl Rank {
+    /// The highest rank without an answer.
+    pub const MAX_UNANSWERED: Self = Self {
+        has_answer: false,
+        justified_epoch: Epoch::MAX,
+        recent_weight: u64::MAX,
+        head_slot: Slot::MAX,
+        is_head_full: true,
+        has_recent_votes: true,
+    };
+
     pub fn new(report: &NodeReport, clock_slot: Slot) -> Self {
         let blocks = report.recent_blocks.iter();
         let blocks = blocks.filter(|it| it.slot.saturating_add(RANKED_SLOT_COUNT) > clock_slot);

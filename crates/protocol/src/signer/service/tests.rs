@@ -432,23 +432,32 @@ fn each_of_three_equal_nodes_gets_a_nomination_and_its_presence_although_one_alw
     assert_eq!(challenge_roots[1..], digests[..3]);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// F471. Node 2 stands for one without peers, which has a block that the others lack.
-    #[test]
-    fn a_node_with_a_later_head_gets_every_nomination() {
-        let mut harness = Harness::new(3);
-        let report = NodeReport { has_answer: false, ..create_report(9) };
-        harness.reports =
-            [0, 0, 1].map(|head_slot| Some(NodeReport { head_slot, ..report.clone() }));
-        for slot in SLOT..SLOT + 3 {
-            harness.run_until(slot, 6);
-            for node in NODES {
-                let request = NominationRequest { slot, digest: Root::ZERO, validator_index: 0 };
-                let request = NodeMessage::Request(SignRequest::Nomination(request));
-                assert_eq!(harness.exchange(node, request).is_empty(), node != 2);
-            }
+/// Node 2 stands for one without peers, which has a block that the others lack.
+#[test]
+fn node_with_a_later_head_and_no_answer_yields_to_the_chains_on_which_the_keys_can_vote() {
+    let mut harness = Harness::new(3);
+    assert!(harness.signs_vote(create_data(SLOT, 9, 1), 0));
+    harness.reports = [(8, 0), (9, 0), (9, 1)].map(|(justified_epoch, head_slot)| {
+        Some(NodeReport { head_slot, has_answer: false, ..create_report(justified_epoch) })
+    });
+    let mut digests = Vec::new();
+    for slot in SLOT + 1..=SLOT + requests::MAX_UNANSWERED_SLOT_COUNT + 3 {
+        let mut messages = harness.run_until(slot, 6);
+        for node in [2, 0, 1] {
+            let digest = Root::repeat_byte(node as u8);
+            let request = NominationRequest { slot, digest, validator_index: 0 };
+            messages.extend(
+                harness.exchange(node, NodeMessage::Request(SignRequest::Nomination(request))),
+            );
         }
+        messages.extend(harness.run_until(slot, 8));
+        digests.extend(messages.iter().find_map(|(_, message)| match message {
+            SignedMessage::Presence(message) => match &**message {
+                PresenceMessage::Nomination(nomination) => Some(nomination.digest[0]),
+                _ => None,
+            },
+            _ => None,
+        }));
     }
+    assert_eq!(digests, [2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1]);
 }
