@@ -16,12 +16,15 @@ and their former node was retired. After the heal, both nodes reported `synced` 
 | Signed by | And later than the last majority for the node's own chain by | Why |
 | --- | --- | --- |
 | Over half of the node's own sync committee | An epoch | A replayed orphan must prove nothing |
-| Its proposer | A period | The majority's chain can then have another committee. A leak needs longer than that to let under half of the stake finalize |
+| Its proposer | A period, where only the votes of over half of the stake in one epoch are a majority | The majority's chain can then have another committee. A leak needs longer than that to let under half of the stake finalize |
 
 The validators keep signing, or a majority that is gone for good could halt the rest.
 
 **Cost.** 96 blocks and two signature checks for each such peer, every 8 slots. The second row lets one validator suspend the reports of a peer that has seen no majority for 8,192 slots, while it stays connected.
-That is a delay, and the alternative is a wrong head. The rule takes a sync majority for a majority of the stake, which is off by chance only for a side with about 45% to 50% of it.
+That is a delay, and the alternative is a wrong head.
+
+The second row first took a sync majority for a majority of the stake. A side with 45 to 50% can draw one, and then kept reporting its fork. Requiring two thirds of the seats would have let one validator
+suspend reports whenever 50 to 67% of the stake is online, so the row counts committee votes exactly (`only_a_majority_of_the_stake_and_not_of_the_seats_…`).
 
 ## The limit
 

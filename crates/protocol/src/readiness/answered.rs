@@ -110,7 +110,8 @@ impl ReadinessMachine {
             .and_then(|it| find_report_reason(chain, &self.record, keys, it));
         phase.awaited_head_slot.take_if(|_| reason.is_none());
         let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
-        let gap_slot = sync.find_unreachable_slot(chain, self.clock_drift.signed_slot, clock_slot);
+        let majority_slots = (self.clock_drift.signed_slot, self.clock_drift.voted_slot);
+        let gap_slot = sync.find_unreachable_slot(chain, majority_slots, clock_slot);
         let gap_reason = gap_slot.map(|slot| WaitReason::MissingBlocks { slot });
         match (reason.or(lag_reason).or(gap_reason), self.readiness) {
             (Some(reason), Readiness::Waiting { stake, .. }) => {
@@ -174,6 +175,8 @@ impl ReadinessMachine {
             VoteUse::Samples,
             is_counted,
         );
+        let voted_slot = recent_votes.find_exact_majority_slot();
+        self.clock_drift.voted_slot = self.clock_drift.voted_slot.max(voted_slot);
         let stake = recent_votes.estimate_voting_share();
         let is_isolated =
             stake.seen < stake.total / 4 && clock_slot >= permit.answer_slot + ISOLATION_SLOTS;

@@ -16,6 +16,8 @@ pub struct ClockDrift {
     timely_block_slot: Option<Slot>,
     /// The highest `FutureChain::signed_slot`.
     pub signed_slot: Option<Slot>,
+    /// The highest `Evidence::find_exact_majority_slot`.
+    pub voted_slot: Option<Slot>,
     majority_slot: Option<Slot>,
     /// The slots in which the newest majority votes were new, but of an old slot.
     lead_slot_count: Slot,

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use cassowary_storage::ValidatorKey;
 use cassowary_types::constants::{PTC_SIZE, SLOTS_PER_EPOCH};
-use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot};
+use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot, get_epoch};
 
 use super::StakeShare;
 use super::limits::MIN_SAMPLE_SIZE;
@@ -141,6 +141,17 @@ impl Evidence {
     pub fn find_majority_slot(&self) -> Option<Slot> {
         let is_majority = |tally: &SlotTally| tally.sampled_stake > self.stake.total / 3 * 2;
         self.slots.iter().rev().find(|(_, tally)| is_majority(tally)).map(|(slot, _)| *slot)
+    }
+
+    /// Returns the last counted slot of the newest epoch whose committee votes have over half of the stake. Unlike a
+    /// sample, this holds for no side with less.
+    pub fn find_exact_majority_slot(&self) -> Option<Slot> {
+        let tallies = Vec::from_iter(&self.slots);
+        let epochs = tallies.chunk_by(|left, right| get_epoch(*left.0) == get_epoch(*right.0));
+        let has_majority = |tallies: &&[(&Slot, &SlotTally)]| {
+            tallies.iter().map(|it| it.1.voter_stake).sum::<Gwei>() > self.stake.total / 2
+        };
+        Some(*epochs.rev().find(has_majority)?.last()?.0)
     }
 
     /// Returns the exact stake of all signers.

@@ -40,21 +40,24 @@ fn find_proposed_block(chain: &Chain, blocks: &[Body]) -> Option<Leaf> {
 impl Sync {
     /// Returns the slot of a block that this node cannot obtain, and that may be of the majority's chain.
     ///
-    /// The last majority for this node's chain is its justified checkpoint or `signed_slot`, that of the newest
-    /// held block that over half of the sync committee has signed. A block with such signatures must be over an
-    /// epoch later, so that a replayed orphan does not count. After a period, the majority's chain can have
-    /// another committee, so any proposer's block counts.
+    /// A block that over half of the sync committee has signed must be over an epoch after `signed_slot`, that of
+    /// the newest such held block, so that a replayed orphan does not count. After a period, the majority's chain can
+    /// have another committee, and a minority can have drawn most seats of its own. Any proposer's block therefore
+    /// counts a period after `voted_slot`, when over half of the stake last voted for held blocks.
     pub fn find_unreachable_slot(
         &self,
         chain: &Chain,
-        signed_slot: Option<Slot>,
+        (signed_slot, voted_slot): (Option<Slot>, Option<Slot>),
         clock_slot: Slot,
     ) -> Option<Slot> {
         let is_unreachable = |proof: &GapProof| {
             let justified_slot = get_start_slot(chain.get_snapshot().justified.epoch);
-            let majority_slot = justified_slot.max(signed_slot.unwrap_or(0));
-            let min_distance = if proof.has_majority { SLOTS_PER_EPOCH } else { SLOTS_PER_PERIOD };
-            proof.block.slot.min(clock_slot) > majority_slot + min_distance
+            let get_distance = |slot: Option<Slot>| {
+                let majority_slot = justified_slot.max(slot.unwrap_or(0));
+                proof.block.slot.min(clock_slot).saturating_sub(majority_slot)
+            };
+            (proof.has_majority && get_distance(signed_slot) > SLOTS_PER_EPOCH
+                || get_distance(voted_slot) > SLOTS_PER_PERIOD)
                 && clock_slot.abs_diff(proof.first_clock_slot) >= GAP_TIMEOUT_SLOTS
                 && is_missing(proof.block, chain)
         };

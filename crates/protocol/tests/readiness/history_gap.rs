@@ -1,5 +1,6 @@
 //! A heal beside a peer that lacks early blocks.
 
+use cassowary_storage::{KeyStore, ValidatorKey};
 use cassowary_types::SignedBeaconBlock;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 
@@ -25,6 +26,7 @@ fn assert_heads_converge(network: &mut Network, slot_count: u64) {
 
 #[test]
 fn heads_converge_beside_a_peer_that_has_only_the_missed_blocks() {
+    assert_heads_converge(&mut create_healed_network(&[73, 27], 0), 2);
     assert_heads_converge(&mut create_healed_network(&[73, 27], 10), 2);
     assert_heads_converge(&mut create_healed_network(&[73, 27], 21), 2);
     assert_heads_converge(&mut create_healed_network(&[100, 0], 21), 2);
@@ -140,6 +142,44 @@ fn node_reports_nothing_beside_a_majority_chain_with_another_sync_committee() {
     assert_eq!(network.get_state_name(1), "missing_blocks");
     network.hosts[0].first_served_slot = 0;
     assert_heads_converge(&mut network, 2);
+}
+
+#[test]
+fn only_a_majority_of_the_stake_and_not_of_the_seats_keeps_a_node_reporting_after_a_period() {
+    for (own_percent, expected_state) in [(48, "missing_blocks"), (55, "current")] {
+        let mut network = Network::before_genesis(&[100, 0]);
+        let state = network.builder.get_state().clone();
+        let seats = state.get_sync_committee_indices(SLOTS_PER_PERIOD).unwrap();
+        let count_seats = |key: &ValidatorKey| seats.iter().filter(|it| **it == key.index).count();
+        let (mut keys, weights) = (network.hosts[0].keys.clone(), state.compute_vote_weights());
+        keys.sort_by_key(count_seats);
+        // The keys that run on both sides stand for the leak, which would let host 0 finalize.
+        let key_orders = [(keys.clone(), 70), (keys.into_iter().rev().collect(), own_percent)];
+        for (index, (mut keys, percent)) in key_orders.into_iter().enumerate() {
+            let mut stake = weights.iter().sum::<u64>() / 100 * percent;
+            keys.retain(|key| {
+                stake = stake.saturating_sub(weights[key.index as usize]);
+                stake > 0
+            });
+            assert_eq!(2 * keys.iter().map(count_seats).sum::<usize>() > seats.len(), index == 1);
+            keys.sort_by_key(|key| key.index);
+            let host = &mut network.hosts[index];
+            (host.directories, host.markers) = Default::default();
+            KeyStore::create(&*host.directories.keys, &network.config, keys.clone(), 0).unwrap();
+            (host.keys, host.side, host.options.is_evidence_waived) = (keys, index as u8, true);
+            network.start_node(index);
+        }
+        network.run_slots(20);
+        (0..2).for_each(|index| network.stop_node(index));
+        network.run_slots(SLOTS_PER_PERIOD);
+        network.hosts[0].first_served_slot = network.get_slot();
+        (0..2).for_each(|index| network.start_node(index));
+        network.run_slots(160);
+        assert!(get_finalized_epoch(&network, 0) > 0 && get_finalized_epoch(&network, 1) == 0);
+        network.hosts[1].side = 0;
+        network.run_slots(4);
+        assert_eq!(network.get_state_name(1), expected_state);
+    }
 }
 
 #[test]

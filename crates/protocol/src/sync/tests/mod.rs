@@ -113,7 +113,7 @@ fn unreachable_block_counts_only_over_an_epoch_after_the_last_held_majority() {
     (0..300).for_each(|_| network.run_step());
     let Host { sync, importer, .. } = &network.client;
     let slots = [(566, 602), (566, 603), (567, 603)].map(|(signed_slot, clock_slot)| {
-        sync.find_unreachable_slot(&importer.chain, Some(signed_slot), clock_slot)
+        sync.find_unreachable_slot(&importer.chain, (Some(signed_slot), None), clock_slot)
     });
     assert_eq!(slots, [None, Some(599), None]);
 }
