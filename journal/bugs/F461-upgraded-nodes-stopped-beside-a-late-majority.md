@@ -11,6 +11,7 @@ The late side held over half of the sync committee and under two thirds of the s
 
 Under the majority rule a minority's branch neither leaks nor justifies, so its votes are harmless. With three quarters of the seats the other side can almost surely finalize, and the node stops as before.
 
-**Limit.** A node under version 1 never signs in this wait. If an upgrade to version 2 that reached over half of the seats is withdrawn, those nodes need a restart too, and a peer that replays the header stops them again until finality has passed it.
+**Limit.** A node under version 1 never signs in this wait. If an upgrade to version 2 that reached over half of the seats is withdrawn, those nodes need a restart too, and a peer that replays the header stops them again until finality has passed it (`known_issues::replayed_header_of_a_withdrawn_upgrade_stops_finality`).
+Signing for a few epochs after the header fails if the nodes return over hours. Signing in every eighth epoch lets the signers leak more slowly than the rest, so a minority's fork could in the end finalize.
 
 **Test.** `node_under_the_majority_rule_signs_until_other_rules_can_finalize`.

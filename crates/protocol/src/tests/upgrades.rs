@@ -331,3 +331,33 @@ fn evidence_crosses_an_upgrade_and_bans_nobody_before_it() {
     import_blocks(node.get_chain_mut(), [&built]);
     assert!([3, 4].iter().all(|index| !built.state.is_slashable(*index)));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// F461. All stake has returned to version 1, and a peer replays a header of the withdrawn upgrade.
+    #[test]
+    fn replayed_header_of_a_withdrawn_upgrade_stops_finality() {
+        let builder = create_builder(false);
+        let (config, slot) = (builder.get_config(), UPGRADE_SLOT + 2);
+        let has_finalized = [false, true].map(|is_replayed| {
+            let keys = (0..).zip(builder.get_secret_keys());
+            let keys = keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() });
+            let keys = KeyStore::create(&MemoryDisk::default(), config, keys.collect(), 0).unwrap();
+            let mut node =
+                open_node_with_keys(config, &create_disk(config, &[]), keys, slot, 0).unwrap();
+            if is_replayed {
+                let rules = create_signed_rules(create_builder(true), 0.6).as_ssz_bytes();
+                let event = NetworkEvent::SignedRules(rules.into());
+                node.handle_event(event, config.get_slot_start(slot)).unwrap();
+            }
+            for twelfths in 0..12 * 160 {
+                node.poll(config.get_slot_time(slot + twelfths / 12, twelfths as u32 % 12))
+                    .unwrap();
+                node.update_head().unwrap();
+            }
+            get_start_slot(node.get_chain().get_finalized().epoch) > UPGRADE_SLOT
+        });
+        assert_eq!(has_finalized, [true, false]);
+    }
+}

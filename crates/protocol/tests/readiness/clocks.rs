@@ -148,6 +148,21 @@ pub fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
 }
 
 #[test]
+fn peer_that_claims_a_later_time_does_not_delay_a_restart_without_a_reboot() {
+    for claimed_slots in [0, 3, 900] {
+        let mut network = Network::new(&[30, 70, 0]);
+        network.run_slots(10);
+        let vote_count = network.hosts[0].votes.len();
+        network.hosts[2].clock_offset_slots = claimed_slots;
+        network.start_node(0);
+        network.run_slots(10);
+        assert!(get_first_report(&network, 0).0 <= 10, "{claimed_slots}");
+        let slots = network.hosts[0].votes[vote_count..].iter().map(|(data, _)| data.slot);
+        assert_eq!(Vec::from_iter(slots), Vec::from_iter(11..=20));
+    }
+}
+
+#[test]
 pub fn peer_that_claims_a_later_time_delays_a_restart_by_a_bounded_time() {
     // The answer with a nonce is in the slot after the start.
     let earliest_slot = 13 + u64::from(has_nonces());

@@ -1,7 +1,7 @@
 //! Key files in JSON: those of validators and builders, and those that precede a network.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
@@ -54,9 +54,9 @@ pub fn read_key_file<T: DeserializeOwned>(path: &Path) -> Result<T, KeysError> {
 }
 
 /// Creates the file `path` with the permissions `mode`, durably. An existing file is an error.
-fn create_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+fn create_file(path: &Path, mut contents: impl io::Read, mode: u32) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(mode).open(path)?;
-    let result = file.write_all(bytes).and_then(|()| file.sync_all());
+    let result = io::copy(&mut contents, &mut file).and_then(|_| file.sync_all());
     // A partial file, as on a full disk, would make every retry fail.
     result.and_then(|()| sync_parent_directory(path)).inspect_err(|_| _ = fs::remove_file(path))
 }
@@ -68,7 +68,7 @@ fn encode_json(path: &Path, contents: &impl Serialize) -> Result<Vec<u8>, KeysEr
 
 /// Like `create_file`, for the JSON of `contents`.
 pub fn write_key_file(path: &Path, contents: &impl Serialize, mode: u32) -> Result<(), KeysError> {
-    create_file(path, &encode_json(path, contents)?, mode)
+    create_file(path, &encode_json(path, contents)?[..], mode)
         .map_err(|cause| KeysError::Write { path: path.into(), cause })
 }
 
@@ -108,6 +108,9 @@ mod tests {
         // JSON has no tuple keys, so this write fails.
         let invalid_contents = std::collections::BTreeMap::from([((0, 0), 0)]);
         write_key_file(&path, &invalid_contents, SECRET_FILE_MODE).unwrap_err();
+        // A directory cannot be read, so this one fails after its first byte.
+        let partial_contents = io::Read::chain(&b"{"[..], File::open(directory.path()).unwrap());
+        create_file(&path, partial_contents, SECRET_FILE_MODE).unwrap_err();
         write_key_file(&path, &json!({}), SECRET_FILE_MODE).unwrap();
     }
 

@@ -414,6 +414,7 @@ impl<'a> Simulation<'a> {
             );
         }
         self.signer.iter().try_for_each(|signer| signer.check_recovery(self.recovery_slot))?;
+        wallets::check_recovery(self.recovery_slot, &self.world)?;
         self.reader.iter().try_for_each(Reader::check_recovery)?;
         self.publishers.iter().try_for_each(Publisher::check_recovery)
     }
@@ -422,7 +423,7 @@ impl<'a> Simulation<'a> {
         if let Some(signer) = &self.signer {
             signer.check_final_chain(&mut self.world)?;
         }
-        wallets::check_blocks(self.recovery_slot, &mut self.world)?;
+        wallets::check_blocks(&mut self.world)?;
         let World { fixture, scenario, network, checker } = &mut self.world;
         let (ledger, signatures) = (&checker.ledger, &checker.signatures);
         let state = &ledger.get_block(checker.finality.get_highest().root)?.state;

@@ -40,6 +40,15 @@ struct HostHistory {
     damaged_payload_slots: BTreeSet<Slot>,
 }
 
+impl HostHistory {
+    /// No run is long enough for a retention to delete a block.
+    fn check_blocks_remain(&self, ranges: &Ranges) -> Result<()> {
+        let slot = iter_new_slots(&self.blocks, ranges).find(|_| !self.is_damaged);
+        ensure!(slot.is_none(), "P3: the block of slot {slot:?} is no longer stored: {ranges:?}");
+        Ok(())
+    }
+}
+
 pub struct HistoryChecker {
     hosts: Vec<HostHistory>,
     /// By period, and by the anchor while the period is unfinished: the best update.
@@ -85,6 +94,7 @@ impl HistoryChecker {
                 "P3: slot {slot} was verified before the restart, and only {ranges:?} is after it"
             );
         }
+        history.check_blocks_remain(&list_block_ranges(&coverage))?;
         history.coverage_version = None;
         if std::mem::take(&mut history.is_copied) {
             (history.verified, history.payloads) = (ranges, coverage.get_payload_ranges());
@@ -134,6 +144,7 @@ impl HistoryChecker {
             (slot, is_damaged, check_payload(slot, reader, finality, ledger))
         });
         let block_ranges = list_block_ranges(&coverage);
+        history.check_blocks_remain(&block_ranges)?;
         let blocks = iter_new_slots(&block_ranges, &history.blocks)
             .map(|slot| (slot, history.is_damaged, check_block(slot, reader, finality, ledger)));
         for (slot, is_damaged, result) in records.chain(bodies).chain(blocks) {

@@ -87,11 +87,25 @@ pub fn handle_tick(slot: Slot, tick: u32, hosts: &mut [Host], world: &mut World)
     Ok(())
 }
 
-/// Checks each block of the run, on every branch. Under version 2, the chain must have included an
-/// operation since `recovery_slot`.
-pub fn check_blocks(recovery_slot: Slot, world: &mut World) -> Result<()> {
+/// Fails under version 2 until a block has included an operation since `recovery_slot`. Users can submit one only
+/// once a node reports a head.
+pub fn check_recovery(recovery_slot: Slot, world: &World) -> Result<()> {
     let World { fixture, scenario, network, checker } = world;
-    let (mut ledger_checker, mut has_recent_operation) = (LedgerChecker::default(), false);
+    let slots = recovery_slot..=fixture.config.get_slot_at(network.now);
+    let mut blocks = slots.flat_map(|slot| checker.ledger.iter_blocks_at(slot));
+    let state = &checker.ledger.get_block(checker.finality.get_highest().root)?.state;
+    ensure!(
+        !(scenario.fixture.has_upgrade() && state.get_rules().has_ledger())
+            || blocks.any(|known| !known.block.message.body.operations.is_empty()),
+        "no operation was included after the last fault"
+    );
+    Ok(())
+}
+
+/// Checks each block of the run, on every branch.
+pub fn check_blocks(world: &mut World) -> Result<()> {
+    let World { fixture, network, checker, .. } = world;
+    let mut ledger_checker = LedgerChecker::default();
     let last_slot = fixture.config.get_slot_at(network.now);
     for known in
         (fixture.first_slot.max(1)..=last_slot).flat_map(|slot| checker.ledger.iter_blocks_at(slot))
@@ -99,17 +113,11 @@ pub fn check_blocks(recovery_slot: Slot, world: &mut World) -> Result<()> {
         let is_finalized = checker.finality.get_root(known.slot) == Some(known.root);
         let is_orphaned = !is_finalized && known.slot < checker.finality.get_end_slot();
         let operations = &known.block.message.body.operations;
-        has_recent_operation |= known.slot >= recovery_slot && !operations.is_empty();
         network
             .counters
             .add("orphaned_operations", operations.len() as u64 * u64::from(is_orphaned));
         let counters = is_finalized.then_some(&mut network.counters);
         ledger_checker.check_block(known, &checker.ledger, counters)?;
     }
-    let state = &checker.ledger.get_block(checker.finality.get_highest().root)?.state;
-    ensure!(
-        has_recent_operation || !(scenario.fixture.has_upgrade() && state.get_rules().has_ledger()),
-        "no operation was included after the last fault"
-    );
     Ok(())
 }
