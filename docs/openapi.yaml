@@ -520,7 +520,7 @@ components:
                 stored_count: { description: Those that are stored whole., $ref: "#/components/schemas/Uint64" }
                 missing_count: { description: Segments that are being fetched., $ref: "#/components/schemas/Uint64" }
                 surplus_count:
-                  description: Segments that are deleted once other nodes announce them.
+                  description: Segments that are deleted once other nodes keep them.
                   $ref: "#/components/schemas/Uint64"
             disk:
               description: The volume of the history directory. It is null before the node has a checkpoint.

@@ -18,7 +18,7 @@ has fetched its share and has free disk. Each assumption fails in some real netw
 | A copied data directory. A hundred clones with 0.5% each would all hold the same half | The seed belongs to the identity under which it first had stake | Inodes: block-level snapshots keep them. A peer that claims the same seed: forgeable, and it would fill the disk. Any other identity: a start without keys would double the share |
 | The schedule's slot is raised later | Earlier payloads become inherited | |
 
-The announcements are forgeable, so they are only a further necessary condition. An attacker who forges them gets back the plain bound.
+The announcements are forgeable, so they are only a further necessary condition. The plain bound that remained did not hold for full stakers: [F510](bugs/F510-false-announcements.md).
 
 An explicit number deletes without those conditions, since operators use it to free a disk. It still keeps the share.
 

@@ -120,7 +120,7 @@ function createNotices(status) {
   if (history.disk?.at_reserve)
     notices.push([
       "bad",
-      "The disk is at its reserve: the node keeps only the new segments that no other nodes announce",
+      "The disk is at its reserve: the node keeps only the new segments that too few others keep",
     ]);
   return notices.map(([className, text]) => createHtml("p", { class: className }, text));
 }

@@ -122,6 +122,7 @@ impl HeadLoop {
         loop {
             // The time is read first: the step detects an earlier pause, and a later one passes it.
             self.channels.step_time = read_system_time();
+            self.node.set_promised_slots(self.channels.history.get_promised_slots());
             self.node.run_step(&mut self.channels, &*self.clock)?;
             self.channels.send_remaining_commands().await?;
 
@@ -277,7 +278,7 @@ impl Driver for HeadChannels {
         let time = read_system_time();
         for event in events {
             if let ChainEvent::Finalized(anchor) = &event {
-                self.history.set_validators(&node.get_key_list().indices);
+                self.history.set_validators(node.get_staking_indices());
                 self.history.set_finalized(anchor.clone());
                 resize_memory_budget(anchor.state.get_validator_count());
                 // Finality frees the states of an epoch.

@@ -255,10 +255,8 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         stores,
         channels.history,
     )?;
-    history.set_local_stake(LocalStake {
-        node: derive_peer_id(keys.get_node_key()),
-        indices: [].into(),
-    });
+    history
+        .set_local_stake(LocalStake { node: derive_peer_id(keys.get_node_key()), indices: None });
     log_start(&config, &network, listener.local_addr()?, &keys);
     let (context, api) = create_api_context(
         &options,
@@ -309,7 +307,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }
-        history.set_validators(&node.get_key_list().indices);
+        history.set_validators(node.get_staking_indices());
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
         let mut channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender);
         let signer = options.signer.clone().map(|signer| SignerLink::start(signer, config.clone()));

@@ -84,6 +84,11 @@ impl Harness {
         let node = Node::open(config.clone(), store, keys, Default::default(), now).unwrap();
         let mut harness = Self { builder, config, node, recorder, chain_disk, keys_disk, now };
         harness.run_steps().unwrap();
+        // The node's record is written once at genesis. Keys would also begin their duties.
+        if key_count == 0 {
+            harness.now = harness.config.get_slot_start(0);
+            harness.run_steps().and_then(|()| harness.run_jobs()).unwrap();
+        }
         harness
     }
 

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use ssz_derive::{Decode, Encode};
 
 use crate::constants::SLOTS_PER_CHUNK;
-use crate::{Gwei, Slot};
+use crate::{Gwei, Root, Slot};
 
 /// The index of a segment, which equals that of its chunk.
 pub type Segment = u64;
@@ -22,6 +22,25 @@ const MILLION: u32 = 1_000_000;
 
 pub const fn get_segment(slot: Slot) -> Segment {
     slot / SLOTS_PER_CHUNK
+}
+
+/// Returns the `graffiti` of a block: `digest`, whose last bit is replaced. That bit is 0 if the proposer's node keeps
+/// its stake's share of the block's segment. Proposers are a sample of the stake, which no peer can forge.
+pub fn encode_graffiti(mut digest: Root, is_share_promised: bool) -> Root {
+    digest[31] = digest[31] & !1 | u8::from(!is_share_promised);
+    digest
+}
+
+/// Returns `root` without the bit that `encode_graffiti` replaces.
+pub fn truncate_to_digest(root: Root) -> Root {
+    encode_graffiti(root, true)
+}
+
+/// Returns whether two thirds of a segment's slots have a block that promises a share. Hostile proposers have under a
+/// third, so about a third of the stake then keeps its share of that segment.
+pub fn is_segment_promised(graffiti: impl IntoIterator<Item = Root>) -> bool {
+    let promises = graffiti.into_iter().filter(|root| *root == truncate_to_digest(*root));
+    3 * promises.count() as u64 >= 2 * SLOTS_PER_CHUNK
 }
 
 /// A fraction of all segments, in millionths.
@@ -98,7 +117,7 @@ pub struct ShareRecord {
     pub end_segment: u32,
     /// It stores earlier segments without their payloads, which precede the first archived slot.
     pub first_payload_segment: u32,
-    /// The node is at its disk reserve, and takes no new segment that others announce.
+    /// The node is at its disk reserve, and takes no new segment that others keep.
     pub is_full: bool,
     /// The node stores old segments outside its share.
     pub has_surplus: bool,

@@ -109,7 +109,7 @@ pub struct Arguments {
     /// served checkpoints. Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     block_retention: Option<Retention>,
-    /// The same for payloads. `auto` keeps 8,192 slots, and deletes older ones only once other nodes announce them.
+    /// The same for payloads. `auto` keeps 8,192 slots, and deletes older ones only once other nodes keep them.
     /// Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     payload_retention: Option<Retention>,

@@ -150,9 +150,15 @@ impl HistoryHandle {
     }
 
     /// Replaces the validators of `set_local_stake`.
-    pub fn set_validators(&self, indices: &Arc<[ValidatorIndex]>) {
+    pub fn set_validators(&self, indices: Option<Arc<[ValidatorIndex]>>) {
         self.stake
             .send_modify(|stake| stake.iter_mut().for_each(|it| it.indices = indices.clone()));
+    }
+
+    /// See `ShareStatus::promised_slots`.
+    pub fn get_promised_slots(&self) -> std::ops::Range<Slot> {
+        let (start_slot, end_slot) = self.progress.borrow().share.promised_slots;
+        start_slot..end_slot
     }
 
     /// The service fetches first what is missing of each slot that is sent to the result.

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use cassowary_state::{BeaconState, BlockError, StateError};
 use cassowary_storage::{DiskJob, KeysError, SlashingProtection, StorageError};
 use cassowary_types::p2p::{NetworkCommand, Topic};
-use cassowary_types::{Encode, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, get_epoch};
+use cassowary_types::{
+    Encode, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, ValidatorIndex, get_epoch,
+};
 
 use self::link::SignerLink;
 pub use self::proposal::get_bid_parents;
@@ -83,6 +85,8 @@ pub struct Duties {
     signer: SignerLink,
     progress: SlotProgress,
     pub(crate) paused_slots: Vec<Range<Slot>>,
+    /// See `Node::set_promised_slots`.
+    pub(crate) promised_slots: Range<Slot>,
     /// The slots of the last downtime, until their votes have been signed.
     missed_slots: Range<Slot>,
     /// The slot in which the node has lost its separate signer.
@@ -104,6 +108,7 @@ impl Duties {
             signer: SignerLink::new(chain, keys, start_time)?,
             progress: SlotProgress::default(),
             paused_slots: Vec::new(),
+            promised_slots: 0..Slot::MAX,
             missed_slots: 0..0,
             detached_slot: None,
             registered_keys: Arc::default(),
@@ -148,6 +153,14 @@ impl Duties {
     /// See `Signer::get_key_list`.
     pub fn get_key_list(&self) -> &Arc<KeyList> {
         self.signer.get_key_list()
+    }
+
+    /// Returns the validators whose stake the node has, or `None` until a separate signer has named its keys.
+    pub fn get_staking_indices(&self) -> Option<Arc<[ValidatorIndex]>> {
+        match &self.signer.remote {
+            Some(remote) => remote.staking_indices.clone(),
+            None => Some(self.get_key_list().indices.clone()),
+        }
     }
 
     /// Returns the signer of the node's own keys, whose record the caller may then write.
@@ -336,9 +349,9 @@ impl Duties {
             self.progress.awaited_inputs.and_then(|it| self.signer.find_block_inputs(it))
         {
             self.progress.awaited_inputs = None;
-            if let Some(block) =
-                skip_failed_duty(proposal::build_block(chain, pools, &inputs).map(Some))?
-            {
+            if let Some(block) = skip_failed_duty(
+                proposal::build_block(chain, pools, &inputs, &self.promised_slots).map(Some),
+            )? {
                 self.signer.send_request(SignRequest::Block(block), slot);
             }
         }

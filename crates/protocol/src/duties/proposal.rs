@@ -1,8 +1,10 @@
 //! Block production, and the parents that builders bid on.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, complete_block};
+use cassowary_types::share::encode_graffiti;
 use cassowary_types::{BeaconBlock, BeaconBlockBody, PayloadStatus, Root, Slot};
 
 use super::DutyError;
@@ -67,6 +69,7 @@ pub fn build_block(
     chain: &mut Chain,
     pools: &Pools,
     inputs: &BlockInputs,
+    promised_slots: &Range<Slot>,
 ) -> Result<Arc<BeaconBlock>, DutyError> {
     let BlockInputsRequest { slot, proposer_index, parent_block_root, parent_payload_hash } =
         inputs.request;
@@ -76,7 +79,7 @@ pub fn build_block(
     let mut body = BeaconBlockBody {
         signed_execution_payload_bid: inputs.own_bid,
         randao_reveal: inputs.randao_reveal,
-        graffiti: pools.presence.own_digest,
+        graffiti: encode_graffiti(pools.presence.own_digest, promised_slots.contains(&slot)),
         ..Default::default()
     };
     body.sync_aggregate.sync_committee_signature = config.signature_scheme.get_empty_signature();

@@ -1,18 +1,19 @@
 //! Keeps the node's share in step with its stake, announces it, finds the holders of what is missing, and deletes the
-//! surplus that other nodes announce. See `docs/shares.md`.
+//! surplus that other nodes keep. See `docs/shares.md`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_state::Anchor;
 use cassowary_storage::{
-    DiskSpace, HistoryReader, HistoryStore, ShareReport, ShareUpdate, StorageError,
+    DiskSpace, HistoryError, HistoryReader, HistoryStore, ShareReport, ShareUpdate, StorageError,
     get_served_epoch_count,
 };
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{NetworkCommand, PeerId};
-use cassowary_types::share::{Segment, Share, ShareRecord};
-use cassowary_types::{NetworkConfig, Timestamp, ValidatorIndex};
+use cassowary_types::share::{Segment, Share, ShareRecord, is_segment_promised};
+use cassowary_types::{NetworkConfig, Slot, Timestamp, ValidatorIndex};
 use metrics::gauge;
 
 use super::disk_forecast::{DiskForecast, GrowthMeter};
@@ -22,6 +23,7 @@ use super::jobs::Task;
 use super::outbox::Outbox;
 
 /// A default deletes a segment only while this many connected peers announce it, so never down to a single copy.
+/// Announcements are unproven, so they never suffice: see `is_segment_promised`.
 pub const MIN_ANNOUNCED_COPIES: usize = 2;
 /// The least time between two jobs, each of which visits every segment.
 const MIN_JOB_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,7 +33,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 #[derive(Clone, Debug)]
 pub struct LocalStake {
     pub node: PeerId,
-    pub indices: Arc<[ValidatorIndex]>,
+    /// `None` while they are unknown.
+    pub indices: Option<Arc<[ValidatorIndex]>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,6 +49,8 @@ pub struct ShareStatus {
     pub missing_segment_count: u64,
     pub surplus_segment_count: u64,
     pub is_at_reserve: bool,
+    /// The start and the end of the slots whose blocks may promise the default share.
+    pub promised_slots: (Slot, Slot),
     /// `None` before the first finalized anchor, and for a disk without a size.
     pub disk: Option<DiskForecast>,
 }
@@ -59,6 +64,20 @@ pub(super) struct ShareOutcome {
     report: ShareReport,
     space: Option<DiskSpace>,
     coverage_version: u64,
+    unpromised_segments: Vec<Segment>,
+}
+
+/// Applies `is_segment_promised` to the finalized `segment`. Returns `None` unless all its blocks can be read.
+fn read_promise(reader: &HistoryReader, segment: Segment) -> Option<bool> {
+    let mut graffiti = Vec::new();
+    for slot in segment * SLOTS_PER_CHUNK..(segment + 1) * SLOTS_PER_CHUNK {
+        match reader.get_block(slot) {
+            Ok(block) => graffiti.push(block.message.body.graffiti),
+            Err(HistoryError::NotFound(_)) => {}
+            Err(_) => return None,
+        }
+    }
+    Some(is_segment_promised(graffiti))
 }
 
 impl ShareTask {
@@ -66,15 +85,25 @@ impl ShareTask {
         self,
         store: &parking_lot::Mutex<HistoryStore>,
     ) -> Result<ShareOutcome, StorageError> {
+        let reader = store.lock().get_reader();
+        let (mut released_segments, mut unpromised_segments) = (Vec::new(), Vec::new());
+        for segment in self.announced_segments {
+            match read_promise(&reader, segment) {
+                Some(true) => released_segments.push(segment),
+                Some(false) => unpromised_segments.push(segment),
+                None => {}
+            }
+        }
         let mut store = store.lock();
         let space = store.update_share(self.update)?;
-        store.prune(&self.announced_segments)?;
-        let coverage = store.get_reader().get_coverage();
+        store.prune(&released_segments)?;
+        let coverage = reader.get_coverage();
         drop(store);
         Ok(ShareOutcome {
             report: coverage.build_share_report(),
             space,
             coverage_version: coverage.get_version(),
+            unpromised_segments,
         })
     }
 }
@@ -85,13 +114,14 @@ fn create_update(
     config: &NetworkConfig,
 ) -> ShareUpdate {
     let state = &anchor.state;
-    let indices = stake.iter().flat_map(|stake| stake.indices.iter().map(|index| *index as usize));
-    let own_stake = indices
+    let indices = stake.map_or(Some(&[][..]), |stake| stake.indices.as_deref());
+    let own_stake = (indices.unwrap_or_default().iter().map(|index| *index as usize))
         .filter(|index| *index < state.get_validator_count())
         .map(|it| state.get_vote_weight(it))
         .sum();
     ShareUpdate {
-        default_share: Share::from_stake(own_stake, state.compute_total_vote_weight()),
+        default_share: indices
+            .map(|_| Share::from_stake(own_stake, state.compute_total_vote_weight())),
         staking_node: stake.filter(|_| own_stake > 0).map(|stake| stake.node),
         first_archived_slot: config.schedule.get_first_archived_payload_slot(state.get_rules()),
         served_epoch_count: get_served_epoch_count(anchor),
@@ -104,6 +134,8 @@ pub(super) struct Shares {
     /// From the newest finalized anchor.
     update: Option<ShareUpdate>,
     report: ShareReport,
+    /// Surplus that the stake has not promised to keep. It stays, and `report` leaves it out.
+    unpromised_segments: BTreeSet<Segment>,
     advertised: ShareRecord,
     /// The version of the coverage that `report` describes. `None` makes a job due.
     coverage_version: Option<u64>,
@@ -132,9 +164,15 @@ impl Shares {
 
     pub fn get_status(&self) -> ShareStatus {
         let report = &self.report;
+        let default_share = self.update.and_then(|update| update.default_share);
+        let promised_slots = match default_share.is_some_and(|it| it <= report.record.share) {
+            true => (report.promised_slots.start, report.promised_slots.end),
+            false => (0, 0),
+        };
         ShareStatus {
             share: report.record.share,
-            default_share: self.update.map_or(Share::NONE, |update| update.default_share),
+            default_share: default_share.unwrap_or(Share::NONE),
+            promised_slots,
             is_complete: report.is_complete,
             segment_count: report.segment_count,
             stored_segment_count: report.stored_segment_count,
@@ -200,6 +238,8 @@ impl Shares {
         now: Timestamp,
     ) {
         let previous = std::mem::replace(&mut self.report, outcome.report);
+        self.unpromised_segments.extend(outcome.unpromised_segments);
+        self.report.surplus_segments.retain(|segment| !self.unpromised_segments.contains(segment));
         (self.is_running, self.coverage_version) = (false, Some(outcome.coverage_version));
         self.is_surplus_unchecked |= self.report.surplus_segments != previous.surplus_segments;
         let record_space = |space| {
@@ -225,7 +265,7 @@ impl Shares {
             tracing::error!(
                 available_bytes,
                 reserve_bytes,
-                "the disk is at its reserve, so the node keeps only those new segments that no other nodes announce; it \
+                "the disk is at its reserve, so the node keeps only those new segments that too few others keep; it \
                  resumes once twice the reserve is free"
             );
         } else if disk.is_urgent {

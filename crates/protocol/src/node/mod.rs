@@ -154,6 +154,16 @@ impl Node {
         self.duties.get_key_list()
     }
 
+    /// See `Duties::get_staking_indices`.
+    pub fn get_staking_indices(&self) -> Option<Arc<[cassowary_types::ValidatorIndex]>> {
+        self.duties.get_staking_indices()
+    }
+
+    /// Sets the slots whose blocks promise the node's share. Until the first call all do, as in release 0.5.3.
+    pub fn set_promised_slots(&mut self, slots: std::ops::Range<cassowary_types::Slot>) {
+        self.duties.promised_slots = slots;
+    }
+
     /// Returns the signer of the node's own keys, for changes of them.
     pub fn get_signer_mut(&mut self) -> Result<&mut Signer, ProtocolError> {
         Ok(self.duties.get_signer_mut(&self.importer.chain)?)
@@ -387,10 +397,14 @@ impl Node {
             self.duties.disable(chain);
             return Ok(());
         };
+        let has_passed_genesis = self.last_call_time >= self.config.get_slot_start(0);
+        if has_passed_genesis {
+            self.readiness.record.begin_passed_genesis();
+        }
         self.readiness.record.raise_finality_floor(chain.get_finalized())?;
         self.duties.enable(permit, chain)?;
         // A time before genesis can be a slow clock's, so it clears no suspicion.
-        if self.last_call_time >= self.config.get_slot_start(0) || evidence.is_accepted {
+        if has_passed_genesis || evidence.is_accepted {
             self.duties.end_fences(evidence);
         }
         Ok(())

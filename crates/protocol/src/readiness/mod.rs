@@ -125,6 +125,7 @@ impl ReadinessMachine {
         let proven_slot = find_recorded_slot(chain, &record, &keys);
         let is_launch = start.system_time < chain.get_config().get_slot_start(0)
             && proven_slot == 0
+            && !record.has_passed_genesis()
             && chain.iter_blocks(1).next().is_none()
             && keys.get_last_signed_slot().is_none();
         if options.is_evidence_waived {

@@ -40,9 +40,11 @@ pub(crate) struct SignerClient {
     quorum: Option<QuorumReport>,
     connection: Option<Connection>,
     /// As last received. It outlasts the connection, so that the node stays in its subnets.
-    keys: KeysMessage,
+    keys: Option<KeysMessage>,
     /// Those of `keys` that agree with the registry.
     key_list: Arc<KeyList>,
+    /// The registered ones of `keys`, even if the signer does not know their indices yet.
+    pub staking_indices: Option<Arc<[ValidatorIndex]>>,
     /// The number of registered keys with which `keys` was last compared.
     compared_count: Option<usize>,
     /// The signer's keys that have exited, as of the last report.
@@ -81,14 +83,16 @@ impl SignerClient {
     }
 
     pub fn get_status(&self) -> SigningStatus {
-        let known_keys = SigningStatus::new(self.keys.keys.len() + self.keys.pending_keys.len());
+        let (indexed_count, pending_count) =
+            self.keys.as_ref().map_or((0, 0), |it| (it.keys.len(), it.pending_keys.len()));
+        let known_keys = SigningStatus::new(indexed_count + pending_count);
         match self.connection.as_ref().and_then(|connection| connection.status) {
             None => known_keys.stop_all(NotSigningReason::SignerUnreachable),
             Some(_) if self.answer_slot.is_none() => {
                 known_keys.stop_all(NotSigningReason::NodeNotCurrent)
             }
             Some(mut status) => {
-                let unknown_count = self.keys.keys.len() - self.key_list.indices.len();
+                let unknown_count = indexed_count - self.key_list.indices.len();
                 for (count, reason) in [
                     (unknown_count, NotSigningReason::KeyMismatch),
                     (self.exited_count, NotSigningReason::Exited),
@@ -116,7 +120,7 @@ impl SignerClient {
     fn handle_message(&mut self, message: SignerMessage) {
         let Some(connection) = &mut self.connection else { return };
         match message {
-            SignerMessage::Keys(keys) => (self.keys, self.compared_count) = (keys, None),
+            SignerMessage::Keys(keys) => (self.keys, self.compared_count) = (Some(keys), None),
             SignerMessage::Status(StatusMessage { status_json, quorum_start_slot }) => {
                 connection.status = serde_json::from_slice(&status_json).ok();
                 connection.quorum_start_slot = quorum_start_slot;
@@ -152,7 +156,9 @@ impl SignerClient {
         if self.compared_count.replace(registered_keys.len()) == Some(registered_keys.len()) {
             return;
         }
-        let KeysMessage { keys, pending_keys, duplicate_indices } = self.keys.clone();
+        let Some(KeysMessage { keys, pending_keys, duplicate_indices }) = self.keys.clone() else {
+            return;
+        };
         let is_registered = |key: &IndexedKey| {
             registry.get_validator_key(key.index.into()) == Some(&key.public_key)
         };
@@ -163,7 +169,10 @@ impl SignerClient {
             let index = registered_keys.find(public_key)?.try_into().ok()?;
             Some(IndexedKey { index, public_key: *public_key })
         });
-        let assignments = Vec::from_iter(assignments.take(MAX_ASSIGNMENT_COUNT));
+        let mut assignments = Vec::from_iter(assignments);
+        let pending_indices = assignments.iter().map(|key| key.index);
+        self.staking_indices = Some(indices.iter().copied().chain(pending_indices).collect());
+        assignments.truncate(MAX_ASSIGNMENT_COUNT);
         if !assignments.is_empty() {
             self.send_message(NodeMessage::Assignments(assignments));
         }
@@ -236,5 +245,41 @@ impl SignerClient {
 
     pub fn take_message(&mut self) -> Option<SignedMessage> {
         self.signed_messages.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::ChainBuilder;
+    use cassowary_storage::{ChainStore, MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn stake_is_unknown_until_the_signer_names_its_keys_and_includes_those_without_an_index() {
+        let builder = ChainBuilder::new(1, 64);
+        let store =
+            ChainStore::open(Arc::new(MemoryDisk::default()), builder.get_config()).unwrap();
+        store.initialize(builder.get_anchor()).unwrap();
+        let chain = Chain::open(builder.get_config().clone(), store).unwrap();
+        let get_key = |index| *chain.get_registry().get_validator_key(index).unwrap();
+        let keys = KeysMessage {
+            keys: vec![IndexedKey { index: 3, public_key: get_key(3) }],
+            pending_keys: vec![get_key(7), Default::default()],
+            duplicate_indices: Vec::new(),
+        };
+        let mut client = SignerClient::default();
+        for (event, expected) in [
+            (SignerEvent::Connected, None),
+            (
+                SignerEvent::Frame(vec![SignerMessage::Keys(keys)].as_ssz_bytes()),
+                Some([3, 7].into()),
+            ),
+            (SignerEvent::Disconnected, Some([3, 7].into())),
+        ] {
+            client.handle_event(event);
+            client.observe_network(LocalSigners::new(), &chain, Timestamp::ZERO);
+            assert_eq!(client.staking_indices, expected);
+        }
     }
 }

@@ -12,6 +12,7 @@ use cassowary_protocol::readiness::limits::MAX_RECEIPT_PATH_LENGTH;
 use cassowary_state::ChainBuilder;
 use cassowary_types::hash::hash_pair;
 use cassowary_types::p2p::{NetworkCommand, PeerId};
+use cassowary_types::share::truncate_to_digest;
 use cassowary_types::{Decode, Encode, Root};
 
 use self::model::{Attack, Options, SLOT_DURATION, run_model};
@@ -85,8 +86,9 @@ fn long_path_with_a_newer_nonce_does_not_displace_a_short_one() {
         take_message(&mut relay, time);
         relay.get_digest()
     });
-    let padded = padding.iter().fold(newer, |root, zero| hash_pair(*zero, root));
-    let root = hash_pair(older.min(padded), older.max(padded));
+    let padded =
+        padding.iter().fold(newer, |root, zero| truncate_to_digest(hash_pair(*zero, root)));
+    let root = truncate_to_digest(hash_pair(older.min(padded), older.max(padded)));
     let receipts = vec![
         Receipt { digest: older, path: vec![padded] },
         Receipt { digest: newer, path: [padding, vec![older]].concat() },

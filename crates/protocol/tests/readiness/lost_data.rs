@@ -203,3 +203,18 @@ fn restart_beside_finality_without_payloads_locks_no_validator_out() {
         assert!(has_voted(&network, 1), "{is_evidence_waived}");
     }
 }
+
+#[test]
+fn node_that_has_reported_a_block_is_no_launch_on_a_clock_before_genesis() {
+    let mut network = Network::new(&[100, 0]);
+    network.run_slots(4);
+    assert!(network.get_snapshot(1).head.slot > 0);
+    let keys = network.hosts[1].directories.keys.clone();
+    (network.hosts[1].side, network.hosts[1].clock_offset_slots) = (1, -10);
+    network.reboot_node(1, crate::Directories { keys, ..Default::default() });
+    network.run_slots(2);
+    assert!(network.hosts[1].first_snapshot.is_none());
+    (network.hosts[1].side, network.hosts[1].clock_offset_slots) = (0, 0);
+    network.run_slots(8);
+    assert_eq!(network.get_snapshot(1).head.root, network.get_snapshot(0).head.root);
+}

@@ -38,7 +38,9 @@ pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;
 pub use period_file::{PERIOD_FILE_VERSION, PeriodFileError, PeriodFileHeader};
 pub use reader::HistoryReader;
-pub use retention::{PayloadRetention, Retention, RetentionOptions, ShareOption};
+pub use retention::{
+    PayloadRetention, Retention, RetentionOptions, ShareOption, mark_history_unseeded,
+};
 pub use segments::ShareReport;
 pub use share_policy::ShareUpdate;
 pub use store::{BlockSource, HistoryStore};

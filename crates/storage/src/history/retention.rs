@@ -9,9 +9,9 @@ use cassowary_types::{Decode, DecodeError, Encode, Root, Slot};
 
 use super::coverage::get_chunk_slots;
 use super::limits::AUTO_PAYLOAD_RETENTION_SLOTS;
-use super::metadata::Metadata;
+use super::metadata::{Metadata, StoredAnchor};
 use super::share_policy::{Disposition, SharePolicy};
-use super::store::SLOTS_PER_UNMIGRATED_PAYLOAD_FILE;
+use super::store::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, needs_migration};
 use crate::{Disk, StorageError};
 
 pub(super) const RETENTION_FILE: &str = "retention";
@@ -19,7 +19,7 @@ pub(super) const RETENTION_FILE: &str = "retention";
 /// The blocks or the payloads that a node keeps besides its share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Retention {
-    /// Backfills and keeps the recent ones. It deletes an older one only once other nodes announce it.
+    /// Backfills and keeps the recent ones. It deletes an older one only once other nodes keep it.
     #[default]
     Auto,
     /// Backfills and keeps all.
@@ -132,9 +132,8 @@ pub struct RetentionOptions {
     pub payload_retention: Option<Retention>,
 }
 
-/// The contents of `RETENTION_FILE`. After the loss of the `SharePolicy`, an unchanged option would otherwise count as
-/// lowered, and delete the share of the lost seed.
-#[derive(Clone, Copy, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+/// The contents of `RETENTION_FILE`. It applies after the loss of the `SharePolicy`, to a start without the options.
+#[derive(Clone, Copy, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 struct RetentionBackup {
     block_retention: Retention,
     payload_retention: Retention,
@@ -165,6 +164,14 @@ fn delete_payload_files(
     Ok(deleted_bytes)
 }
 
+/// Records that no node has run on the new history directory `disk`, which otherwise equals one that has lost its seed.
+pub fn mark_history_unseeded(
+    disk: &dyn Disk,
+    genesis_block_root: Root,
+) -> Result<(), StorageError> {
+    SharePolicy::default().write(disk, Metadata { genesis_block_root })
+}
+
 impl RetentionOptions {
     /// Stores the options in the history directory `disk`, and returns its payload retention. A directory without a
     /// seed gets `new_seed`. Payloads are deleted before anything is written, so a lower value works on a full disk.
@@ -175,21 +182,11 @@ impl RetentionOptions {
         new_seed: u64,
     ) -> Result<Retention, StorageError> {
         let metadata = Metadata { genesis_block_root };
-        let anchor_slot = metadata.read_anchor(disk)?.map(|it| it.data.header.slot);
+        let anchor = metadata.read_anchor(disk)?;
+        let anchor_slot = anchor.as_ref().map_or(0, |it| it.data.header.slot);
         let backup: Option<RetentionBackup> = metadata.read_file(disk, RETENTION_FILE)?;
-        let stored = SharePolicy::read(disk, metadata)?.unwrap_or_else(|| {
-            let mut policy = SharePolicy::new(new_seed, anchor_slot);
-            if let Some(backup) = backup {
-                tracing::warn!(
-                    "the stored share is missing or damaged; drawing a new seed, keeping all stored history, and \
-                     resetting --history-share to `auto` unless this start sets it"
-                );
-                (policy.block_retention, policy.payload_retention) =
-                    (backup.block_retention, backup.payload_retention);
-            }
-            policy
-        });
-        let (policy, anchor_slot) = (self.change_policy(stored), anchor_slot.unwrap_or(0));
+        let stored = self.load_policy(disk, metadata, anchor.as_ref(), backup, new_seed)?;
+        let policy = self.change_policy(stored);
         let (stored_retention, retention) = (stored.payload_retention, policy.payload_retention);
 
         let first_kept_slot = retention.get_first_kept_slot(anchor_slot);
@@ -251,6 +248,40 @@ impl RetentionOptions {
         Ok(retention)
     }
 
+    /// Returns the policy with which the options are compared. It has `new_seed` unless the directory stores one.
+    fn load_policy(
+        self,
+        disk: &dyn Disk,
+        metadata: Metadata,
+        anchor: Option<&StoredAnchor>,
+        backup: Option<RetentionBackup>,
+        new_seed: u64,
+    ) -> Result<SharePolicy, StorageError> {
+        let stored = SharePolicy::read(disk, metadata)?;
+        if let Some(policy) = stored.filter(|policy| *policy != SharePolicy::default()) {
+            return Ok(policy);
+        }
+        let is_data = |name: &String| name.starts_with("data-") || name.starts_with("payloads-");
+        let end_slot = match anchor {
+            Some(anchor) => anchor.data.header.slot + 1,
+            None if disk.list_files()?.iter().any(is_data) => Slot::MAX,
+            None => 0,
+        };
+        let mut policy = SharePolicy::new(new_seed, end_slot);
+        if stored.is_some() || end_slot == 0 || needs_migration(disk, anchor)? {
+            return Ok(policy);
+        }
+        // The previous options are unknown, so none counts as lowered.
+        tracing::warn!(
+            "the stored share is missing or damaged; drawing a new seed, keeping all stored history, and \
+             resetting --history-share to `auto` unless this start sets it"
+        );
+        let backup = backup.unwrap_or_default();
+        policy.block_retention = self.block_retention.unwrap_or(backup.block_retention);
+        policy.payload_retention = self.payload_retention.unwrap_or(backup.payload_retention);
+        Ok(policy)
+    }
+
     fn change_policy(self, stored: SharePolicy) -> SharePolicy {
         let mut policy = stored;
         match self.share {
@@ -284,7 +315,7 @@ fn log_lowered_retention(
     deleted_bytes: u64,
 ) {
     let condition = match retention {
-        Retention::Auto => "once other nodes announce them",
+        Retention::Auto => "once the stake keeps them and other nodes announce them",
         _ => "even if no other node has them",
     };
     tracing::warn!(

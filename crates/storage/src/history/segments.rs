@@ -26,8 +26,10 @@ pub struct ShareReport {
     pub missing_segments: Vec<Segment>,
     /// Those of them that are so old that only their holders have what is missing.
     pub old_missing_segments: Vec<Segment>,
-    /// The stored segments that `HistoryStore::prune` deletes once other nodes announce them.
+    /// The stored segments that `HistoryStore::prune` deletes if its caller releases them.
     pub surplus_segments: Vec<Segment>,
+    /// The slots whose data the node will keep if they are in its share, also at its disk reserve.
+    pub promised_slots: Range<Slot>,
 }
 
 impl HistoryCoverage {
@@ -152,6 +154,7 @@ impl HistoryCoverage {
             missing_segments: missing_segments.into_iter().collect(),
             old_missing_segments: old_missing_segments.into_iter().collect(),
             surplus_segments: segments.filter(|it| self.is_surplus(*it)).collect(),
+            promised_slots: policy.get_promised_slots(self.get_anchor_slot()),
         }
     }
 }

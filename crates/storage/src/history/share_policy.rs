@@ -19,12 +19,14 @@ use crate::{
 pub(super) const SHARE_FILES: [&str; COPY_COUNT] = ["share-0", "share-1"];
 /// The snapshot before the served checkpoints needs the blocks of up to this many earlier segments.
 pub(super) const KEPT_REPLAY_SEGMENTS: u64 = MAX_REPLAY_EPOCHS * SLOTS_PER_EPOCH / SLOTS_PER_CHUNK;
+/// A node promises its share of the anchor's segment and of the next one, which has the head while the chain finalizes.
+pub(super) const PROMISED_SEGMENT_COUNT: u64 = 2;
 
 /// What may happen to stored blocks or payloads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Disposition {
     Kept,
-    /// They are deleted once other nodes announce them.
+    /// They are deleted once the stake has promised to keep them, and other nodes announce them.
     Surplus,
     /// An explicit retention deletes them.
     Expired,
@@ -33,7 +35,8 @@ pub(super) enum Disposition {
 /// What the finalized state and the node's keys imply for its share.
 #[derive(Clone, Copy, Debug)]
 pub struct ShareUpdate {
-    pub default_share: Share,
+    /// `None` while the node does not know its validators.
+    pub default_share: Option<Share>,
     /// The identity of the node, if it has stake.
     pub staking_node: Option<PeerId>,
     pub first_archived_slot: Option<Slot>,
@@ -52,7 +55,8 @@ pub(super) struct SharePolicy {
     pub block_retention: Retention,
     pub payload_retention: Retention,
     /// Blocks and payloads before these slots were stored under another seed or under none, so no share says who else
-    /// has them. They stay until the operator lowers their retention.
+    /// has them. They stay until the operator lowers their retention. `Slot::MAX` until the first update, if the
+    /// directory has also lost its anchor.
     pub inherited_block_end_slot: Slot,
     pub inherited_payload_end_slot: Slot,
     /// `Slot::MAX` while no payload belongs to a share.
@@ -60,7 +64,7 @@ pub(super) struct SharePolicy {
     served_epoch_count: u64,
     /// The payloads from this segment on are surplus, because the disk is at its reserve. Otherwise `Segment::MAX`.
     pub first_declined_segment: Segment,
-    /// Until the first `ShareUpdate`, any segment may belong to the share.
+    /// Until the first `ShareUpdate` with the node's stake, any segment may belong to the share.
     pub is_awaiting_update: bool,
 }
 
@@ -84,8 +88,8 @@ impl Default for SharePolicy {
 }
 
 impl SharePolicy {
-    /// Returns the policy of a directory without one, whose anchor is at `anchor_slot`.
-    pub fn new(seed: u64, anchor_slot: Option<Slot>) -> Self {
+    /// Returns the policy of a directory without one, whose history ends before `end_slot`.
+    pub fn new(seed: u64, end_slot: Slot) -> Self {
         let (share, block_retention) = (Share::MIN_DEFAULT, Retention::Auto);
         let mut policy = Self {
             seed,
@@ -95,13 +99,12 @@ impl SharePolicy {
             is_awaiting_update: true,
             ..Self::default()
         };
-        anchor_slot.inspect(|slot| policy.inherit_history(*slot));
+        policy.inherit_history(end_slot);
         policy
     }
 
-    fn inherit_history(&mut self, anchor_slot: Slot) {
-        (self.inherited_block_end_slot, self.inherited_payload_end_slot) =
-            (anchor_slot + 1, anchor_slot + 1);
+    fn inherit_history(&mut self, end_slot: Slot) {
+        (self.inherited_block_end_slot, self.inherited_payload_end_slot) = (end_slot, end_slot);
     }
 
     /// Returns the first intact copy, which is the newer one.
@@ -122,8 +125,13 @@ impl SharePolicy {
         Ok(())
     }
 
-    /// It never makes a stored item of the share deletable.
-    pub fn apply_update(&mut self, update: ShareUpdate, anchor_slot: Slot) {
+    /// It never makes a stored item of the share deletable. Nothing is stored from `end_slot` on.
+    pub fn apply_update(&mut self, update: ShareUpdate, anchor_slot: Slot, end_slot: Slot) {
+        for slot in [&mut self.inherited_block_end_slot, &mut self.inherited_payload_end_slot] {
+            if *slot == Slot::MAX {
+                *slot = end_slot;
+            }
+        }
         if let Some(PeerId(owner)) = update.staking_node {
             // The loss bound needs independent seeds, and operators copy data directories to start further nodes.
             if !self.seed_owner.is_zero() && self.seed_owner != owner {
@@ -132,21 +140,34 @@ impl SharePolicy {
                 );
                 let hash = hash_parts(&[&self.seed.to_le_bytes(), owner.as_slice()]);
                 self.seed = get_root_prefix(hash);
-                self.inherit_history(anchor_slot);
+                self.inherit_history(anchor_slot + 1);
             }
             self.seed_owner = owner;
         }
-        if !self.is_share_explicit && update.default_share > self.share {
-            tracing::info!(share = %update.default_share, "the node's stake has raised its history share");
-            self.share = update.default_share;
+        if let Some(share) =
+            update.default_share.filter(|it| !self.is_share_explicit && *it > self.share)
+        {
+            tracing::info!(%share, "the node's stake has raised its history share");
+            self.share = share;
         }
         let first_archived_slot = update.first_archived_slot.unwrap_or(Slot::MAX);
         if first_archived_slot > self.first_archived_slot {
             self.inherited_payload_end_slot =
                 self.inherited_payload_end_slot.max(first_archived_slot.min(anchor_slot + 1));
         }
-        (self.first_archived_slot, self.served_epoch_count, self.is_awaiting_update) =
-            (first_archived_slot, update.served_epoch_count, false);
+        (self.first_archived_slot, self.served_epoch_count) =
+            (first_archived_slot, update.served_epoch_count);
+        self.is_awaiting_update &= update.default_share.is_none() && !self.is_share_explicit;
+    }
+
+    /// Returns the slots whose data the node will keep if they are in its share, whatever happens to its disk.
+    pub fn get_promised_slots(&self, anchor_slot: Slot) -> Range<Slot> {
+        let first_slot = match self.payload_retention {
+            Retention::Slots(_) => self.first_archived_slot,
+            Retention::Auto | Retention::All => 0,
+        };
+        let end_segment = get_segment(anchor_slot) + PROMISED_SEGMENT_COUNT;
+        first_slot..end_segment.min(self.first_declined_segment) * SLOTS_PER_CHUNK
     }
 
     pub fn contains(&self, segment: Segment) -> bool {

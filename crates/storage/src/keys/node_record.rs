@@ -22,6 +22,8 @@ pub(super) struct ReportRecord {
     /// The root is zero if no finality has been reported.
     finality_floor: Checkpoint,
     fence: ReportFence,
+    /// Until the first finality, nothing else distinguishes the record from one before the launch.
+    has_passed_genesis: bool,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,17 @@ impl NodeRecord {
         self.begin_finality_floor(checkpoint);
         self.store.commit_record()?;
         self.apply_job_results()
+    }
+
+    pub fn has_passed_genesis(&self) -> bool {
+        self.store.record.has_passed_genesis
+    }
+
+    /// Makes the next write record that the node has had its answer after genesis, unless its floor shows that.
+    pub fn begin_passed_genesis(&mut self) {
+        if !self.has_passed_genesis() && self.durable_floor.epoch == 0 {
+            (self.store.record.has_passed_genesis, self.store.is_dirty) = (true, true);
+        }
     }
 
     pub fn get_fence(&self) -> ReportFence {

@@ -103,6 +103,7 @@ impl Writer {
             parent_status: PayloadStatus::Empty,
             envelope: None,
         };
+        cassowary_storage::mark_history_unseeded(&*disk, root)?;
         Ok(Self {
             directory: directory.into(),
             config,

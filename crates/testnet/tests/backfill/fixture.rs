@@ -11,8 +11,9 @@ use cassowary_storage::{
     ChainStore, HistoryError, HistoryOptions, HistoryReader, HistoryStore, MemoryDisk,
     PayloadRetention, SnapshotStore,
 };
+use cassowary_types::share::encode_graffiti;
 use cassowary_types::{
-    Checkpoint, Epoch, NetworkConfig, PayloadStatus, Slot, Timestamp, get_start_slot,
+    Checkpoint, Epoch, NetworkConfig, PayloadStatus, Root, Slot, Timestamp, get_start_slot,
 };
 
 const HOLDER_OPTIONS: HistoryOptions =
@@ -27,6 +28,8 @@ pub const SKIPPED_EPOCH: Epoch = 270;
 pub const WITHHELD_EPOCH: Epoch = 275;
 /// Contains a whole chunk.
 const SKIPPED_SLOTS: Range<Slot> = 1000..1400;
+/// Their blocks promise no share, which leaves their segment one promise short.
+pub const UNPROMISED_SLOTS: Range<Slot> = 1792..1875;
 /// Its payload exceeds the default response limit.
 pub const LARGE_PAYLOAD_SLOT: Slot = 8501;
 
@@ -73,6 +76,7 @@ fn generate_chain() -> Fixture {
                     PayloadStatus::Empty
                 },
                 sync_participation: 0.95,
+                graffiti: encode_graffiti(Root::ZERO, !UNPROMISED_SLOTS.contains(&slot)),
                 payload_bytes: match slot {
                     LARGE_PAYLOAD_SLOT => 2_500_000,
                     _ if is_withheld(slot) => 0,

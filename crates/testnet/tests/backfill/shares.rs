@@ -9,11 +9,15 @@ use cassowary_types::p2p::{NetworkEvent, PeerId};
 use cassowary_types::share::Share;
 use cassowary_types::{Epoch, Slot};
 
-use crate::fixture::{FIXTURE, LAST_EPOCH, Node, get_anchor};
+use crate::fixture::{FIXTURE, LAST_EPOCH, Node, UNPROMISED_SLOTS, get_anchor};
 use crate::network::Network;
 
 /// It has left the default retention by `LAST_EPOCH`.
 const OLD_SLOT: Slot = 300;
+/// In the first segment that a node declines if it is full at the start.
+const DECLINED_SLOT: Slot = 600;
+/// In a segment with blocks in under two thirds of its slots.
+const SPARSE_SLOT: Slot = 1500;
 /// With it, the default share of a node without validators lacks the segment of `OLD_SLOT`.
 const SEED: u64 = 1;
 
@@ -34,8 +38,10 @@ fn add_node(network: &mut Network, validator_count: u32, epoch: Epoch) -> PeerId
         0,
     ));
     let node = network.get_node(peer);
-    node.service
-        .set_local_stake(Some(LocalStake { node: peer, indices: (0..validator_count).collect() }));
+    node.service.set_local_stake(Some(LocalStake {
+        node: peer,
+        indices: Some((0..validator_count).collect()),
+    }));
     node.initialize(get_anchor(epoch));
     network.run_for(Duration::from_secs(1));
     peer
@@ -57,8 +63,12 @@ fn announce_share(network: &mut Network, peer: PeerId, is_listening: bool) {
     network.run_for(Duration::from_secs(5));
 }
 
+fn has_payload(network: &Network, peer: PeerId, slot: Slot) -> bool {
+    network.nodes[&peer].reader.get_payload(slot).is_ok()
+}
+
 fn has_old_payload(network: &Network, peer: PeerId) -> bool {
-    network.nodes[&peer].reader.get_payload(OLD_SLOT).is_ok()
+    has_payload(network, peer, OLD_SLOT)
 }
 
 #[test]
@@ -107,13 +117,32 @@ fn full_nodes_keep_a_new_segment_unless_nodes_with_space_announce_it() {
             .set_space(DiskSpace { total_bytes: 1 << 40, available_bytes: 1 << 30 });
     }
     finalize_all(&mut network, 2);
-    finalize_all(&mut network, 20);
+    finalize_all(&mut network, 80);
     full_stakers.iter().for_each(|peer| announce_share(&mut network, *peer, true));
-    assert!(stakers.iter().all(|peer| has_old_payload(&network, *peer)));
+    assert!(stakers.iter().all(|peer| has_payload(&network, *peer, DECLINED_SLOT)));
     other_stakers.iter().for_each(|peer| announce_share(&mut network, *peer, true));
     assert_eq!(
-        stakers.map(|peer| has_old_payload(&network, peer)),
+        stakers.map(|peer| has_payload(&network, peer, DECLINED_SLOT)),
         [false, false, false, true, true]
     );
-    assert!(network.nodes[&stakers[0]].service.get_progress().share.is_at_reserve);
+    let status = network.nodes[&stakers[0]].service.get_progress().share;
+    assert_eq!((status.is_at_reserve, status.promised_slots), (true, (0, 512)));
+    // No announcement replaces the node's own promise, or those of two thirds of a segment's slots.
+    for slot in [OLD_SLOT, UNPROMISED_SLOTS.start, SPARSE_SLOT] {
+        assert!(stakers.iter().all(|peer| has_payload(&network, *peer, slot)), "slot {slot}");
+    }
+}
+
+#[test]
+fn node_promises_no_share_below_that_of_its_known_stake() {
+    let mut network = Network::new(3);
+    let peer = add_node(&mut network, 0, 0);
+    for (epoch, indices, share, expected_slots) in
+        [(1, None, Share::MIN_DEFAULT, (0, 0)), (9, Some([0].into()), Share::ALL, (0, 768))]
+    {
+        network.get_node(peer).service.set_local_stake(Some(LocalStake { node: peer, indices }));
+        finalize_all(&mut network, epoch);
+        let status = network.nodes[&peer].service.get_progress().share;
+        assert_eq!((status.share, status.promised_slots), (share, expected_slots));
+    }
 }

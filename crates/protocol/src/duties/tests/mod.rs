@@ -102,6 +102,19 @@ fn every_vote_is_included_when_the_subnets_deliver_nothing() {
 }
 
 #[test]
+fn block_promises_a_share_only_in_the_promised_slots() {
+    let mut cluster = Cluster::new(1, 64);
+    cluster.nodes[0].duties.promised_slots = 2..4;
+    cluster.run_until(6);
+    let flags =
+        cluster.get_blocks().into_iter().map(|it| (it.message.slot, it.message.body.graffiti[31]));
+    assert_eq!(
+        std::collections::BTreeMap::from_iter(flags),
+        [(1, 1), (2, 0), (3, 0), (4, 1), (5, 1)].into()
+    );
+}
+
+#[test]
 fn late_votes_become_disjoint_aggregates() {
     let mut cluster = Cluster::new(8, 2048);
     cluster.links = Box::new(|message, _| {

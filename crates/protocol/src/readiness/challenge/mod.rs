@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service};
+use cassowary_types::share::truncate_to_digest;
 use cassowary_types::{PositionSet, Root, Slot};
 
 pub use self::relay::{ChallengeMessage, ChallengeRelay, Receipt};
@@ -110,7 +111,7 @@ impl ReadinessMachine {
             && !self.relay.has_subject(head.root)
             && let Some(block) = chain.get_store().read_block(head.root)?
         {
-            self.relay.add_subject(head.root, block.message.body.graffiti);
+            self.relay.add_subject(head.root, truncate_to_digest(block.message.body.graffiti));
         }
         if let Some(root) = importer.pools.presence.nominations.find_winner(config, clock_slot) {
             self.relay.add_subject(root, root);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use cassowary_types::hash::{hash_pair, hash_parts};
 use cassowary_types::p2p::{NetworkCommand, OutboundRequest, PeerId, Refusal, RequestId, Service};
+use cassowary_types::share::truncate_to_digest;
 use cassowary_types::{Decode, Encode, NetworkConfig, Root, Timestamp};
 
 use crate::readiness::limits::*;
@@ -34,7 +35,7 @@ pub struct ChallengeMessage {
 }
 
 fn hash_unordered(first: Root, second: Root) -> Root {
-    hash_pair(first.min(second), first.max(second))
+    truncate_to_digest(hash_pair(first.min(second), first.max(second)))
 }
 
 /// Returns the levels of the hash tree, from `leaves` to the root. A node without a sibling moves up unchanged.
@@ -253,7 +254,7 @@ impl ChallengeRelay {
 
     fn add_digest(&mut self, time: Duration) {
         self.seed = hash_parts(&[b"seed", self.seed.as_slice()]);
-        let nonce = hash_parts(&[b"nonce", self.seed.as_slice()]);
+        let nonce = truncate_to_digest(hash_parts(&[b"nonce", self.seed.as_slice()]));
         let leaves = self.peers.iter().filter_map(|(id, peer)| Some((*id, peer.digest?)));
         let (peers, mut leaves): (Vec<_>, Vec<_>) = leaves.unzip();
         leaves.push(nonce);

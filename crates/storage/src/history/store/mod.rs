@@ -17,7 +17,7 @@ use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{Checkpoint, Encode, Period, Root, Slot, get_period, get_start_slot};
 
 pub use self::archive::BlockSource;
-pub(super) use self::migration::SLOTS_PER_UNMIGRATED_PAYLOAD_FILE;
+pub(super) use self::migration::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, needs_migration};
 use super::extent::{Extent, add_checksum_bytes};
 use super::free_space::FreeSpace;
 use super::keys::KeysFile;

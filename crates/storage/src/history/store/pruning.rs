@@ -1,11 +1,12 @@
 //! Follows the node's stake and free space with its share, and deletes what lies outside it.
 
 use cassowary_history::SlotSet;
+use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::share::{Segment, get_segment};
 
 use super::HistoryStore;
 use crate::history::coverage::get_chunk_slots;
-use crate::history::share_policy::{Disposition, SharePolicy, ShareUpdate};
+use crate::history::share_policy::{Disposition, PROMISED_SEGMENT_COUNT, SharePolicy, ShareUpdate};
 use crate::{DiskSpace, StorageError};
 
 impl HistoryStore {
@@ -17,11 +18,12 @@ impl HistoryStore {
             return Ok(space);
         }
         let (mut policy, anchor_slot) = (stored, self.staged.get_anchor_slot());
-        policy.apply_update(update, anchor_slot);
+        let end_slot = self.staged.get_chunk_indices().end * SLOTS_PER_CHUNK;
+        policy.apply_update(update, anchor_slot, end_slot);
         if space.is_none_or(DiskSpace::has_recovered) {
             policy.first_declined_segment = Segment::MAX;
         } else if space.is_some_and(DiskSpace::is_at_reserve) && !policy.is_full() {
-            policy.first_declined_segment = get_segment(anchor_slot);
+            policy.first_declined_segment = get_segment(anchor_slot) + PROMISED_SEGMENT_COUNT;
         }
         if policy != stored {
             policy.write(&*self.shared.disk, self.metadata)?;
@@ -32,12 +34,12 @@ impl HistoryStore {
         Ok(space)
     }
 
-    /// Deletes the blocks that an explicit retention has expired, and the surplus in `announced_segments`, which are
+    /// Deletes the blocks that an explicit retention has expired, and the surplus in `released_segments`, which are
     /// in ascending order.
-    pub fn prune(&mut self, announced_segments: &[Segment]) -> Result<(), StorageError> {
+    pub fn prune(&mut self, released_segments: &[Segment]) -> Result<(), StorageError> {
         let is_deleted = |segment, disposition| match disposition {
             Disposition::Kept => false,
-            Disposition::Surplus => announced_segments.binary_search(&segment).is_ok(),
+            Disposition::Surplus => released_segments.binary_search(&segment).is_ok(),
             Disposition::Expired => true,
         };
         // The chain store uses the payloads from its finalized block on.

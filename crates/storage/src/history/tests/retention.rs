@@ -437,7 +437,7 @@ fn only_an_explicit_option_changes_the_stored_retention() {
 fn lower_retention_deletes_payloads_before_its_first_write() {
     let (disk, retention) = (CHAIN.create_holder(8500).1, Some(PayloadRetention::Slots(100)));
     let update = ShareUpdate {
-        default_share: Default::default(),
+        default_share: Some(Default::default()),
         staking_node: None,
         first_archived_slot: None,
         served_epoch_count: 2048,

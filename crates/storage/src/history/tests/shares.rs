@@ -15,7 +15,7 @@ const OLD_SEGMENTS: Range<Segment> = 0..112;
 
 pub(super) fn create_update(share: &str) -> ShareUpdate {
     ShareUpdate {
-        default_share: share.parse().unwrap(),
+        default_share: Some(share.parse().unwrap()),
         staking_node: None,
         first_archived_slot: Some(0),
         served_epoch_count: 256,
@@ -39,6 +39,12 @@ fn create_follower(
     CHAIN.put_payloads(&store, 0..=LAST_SLOT).unwrap();
     CHAIN.archive(&mut store, 0, LAST_SLOT).unwrap();
     (store, disk)
+}
+
+fn create_unseeded_disk() -> Arc<MemoryDisk> {
+    let disk = CHAIN.create_holder(LAST_SLOT).1;
+    crate::mark_history_unseeded(&*disk, CHAIN.builder.get_config().genesis_block_root).unwrap();
+    disk
 }
 
 /// Restarts the node, and tells it that other nodes announce every segment.
@@ -175,18 +181,27 @@ fn payload_retention_survives_a_missing_or_damaged_retention_file() {
 }
 
 #[test]
-fn unchanged_block_retention_deletes_nothing_after_the_loss_of_the_seed() {
+fn unchanged_retentions_delete_nothing_after_the_loss_of_the_seed() {
+    let retention = Some(Retention::Slots(8400));
     let options =
-        RetentionOptions { block_retention: Some(Retention::Slots(0)), ..Default::default() };
+        RetentionOptions { block_retention: retention, payload_retention: retention, share: None };
     let disk = create_follower(options, create_update("0.5")).1;
-    check_stored(&start_node(&disk, options), |_| true, |_| true);
-    ["share-0", "share-1"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
-    check_stored(&restart_and_prune(&disk, options, create_update("0")), |_| true, |_| true);
+    let is_held = is_in_share("0.5");
+    check_stored(&restart_and_prune(&disk, options, create_update("0.5")), is_held, is_held);
+    let names = ["share-0", "share-1", "retention", "anchor-0", "anchor-1"];
+    for lost_names in [&names[..2], &names[..3], &[&names[..2], &names[3..]].concat(), &names] {
+        let disk = Arc::new(disk.copy_synced());
+        lost_names.iter().for_each(|name| disk.remove_file(name).unwrap());
+        for _ in 0..2 {
+            let store = restart_and_prune(&disk, options, create_update("0"));
+            check_stored(&store, is_held, is_held);
+        }
+    }
 }
 
 #[test]
 fn history_without_a_seed_stays_until_its_retention_is_lowered() {
-    let (disk, update) = (CHAIN.create_holder(LAST_SLOT).1, create_update("0.25"));
+    let (disk, update) = (create_unseeded_disk(), create_update("0.25"));
     check_stored(&restart_and_prune(&disk, Default::default(), update), |_| true, |_| true);
     let options =
         RetentionOptions { block_retention: Some(Retention::Slots(0)), ..Default::default() };
@@ -204,7 +219,9 @@ fn history_without_a_seed_stays_until_its_retention_is_lowered() {
 fn explicit_retention_waits_for_the_stake_of_a_new_seed() {
     let options =
         RetentionOptions { payload_retention: Some(Retention::Slots(0)), ..Default::default() };
-    let disk = CHAIN.create_holder(LAST_SLOT).1;
+    let disk = create_unseeded_disk();
+    let unknown_stake = ShareUpdate { default_share: None, ..create_update("0") };
+    check_stored(&restart_and_prune(&disk, options, unknown_stake), |_| true, |_| true);
     check_stored(&restart_and_prune(&disk, options, create_update("1")), |_| true, |_| true);
     ["share-0", "share-1"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
     check_stored(&restart_and_prune(&disk, options, create_update("0")), |_| true, |_| true);
@@ -297,23 +314,26 @@ fn full_node_never_announces_a_segment_that_it_may_delete_and_refills_after_reco
     let set_available_bytes =
         |available_bytes| disk.set_space(DiskSpace { total_bytes: 1000, available_bytes });
     let mut store = start_node(&disk, Default::default());
-    CHAIN.archive(&mut store, 0, 8300).unwrap();
+    CHAIN.archive(&mut store, 0, 8100).unwrap();
+    store.update_share(update).unwrap();
+    let promised_slots = build_report(&store).promised_slots;
     set_available_bytes(49);
     store.update_share(update).unwrap();
-    CHAIN.archive(&mut store, 8300, LAST_SLOT).unwrap();
+    CHAIN.archive(&mut store, 8100, LAST_SLOT).unwrap();
     store.prune(&[]).unwrap();
     check_stored(&store, |_| true, |_| true);
     let report = build_report(&store);
-    assert!(report.record.is_full && !report.is_complete && report.surplus_segments[0] == 32);
-    assert!((0..END_SEGMENT).all(|it| report.record.announces(it) == (it < 32)));
+    assert!(report.record.is_full && !report.is_complete && report.surplus_segments[0] == 33);
+    assert_eq!([promised_slots, report.promised_slots], [0..33 * 256, 0..33 * 256]);
+    assert!((0..END_SEGMENT).all(|it| report.record.announces(it) == (it < 33)));
 
     set_available_bytes(99);
     let mut store = restart_and_prune(&disk, Default::default(), update);
     let (reader, coverage) = (store.get_reader(), store.get_reader().get_coverage());
-    assert!(reader.get_payload(8100).is_ok() && reader.get_payload(LAST_SLOT - 3).is_ok());
+    assert!(reader.get_payload(8300).is_ok() && reader.get_payload(LAST_SLOT - 3).is_ok());
     assert!(
-        reader.get_block(8300).is_ok()
-            && matches!(reader.get_payload(8300), Err(HistoryError::NotHeld))
+        reader.get_block(8500).is_ok()
+            && matches!(reader.get_payload(8500), Err(HistoryError::NotHeld))
     );
     assert!(coverage.is_complete() && coverage.get_missing_share_payloads().is_empty());
 

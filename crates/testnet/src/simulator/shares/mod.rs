@@ -47,6 +47,8 @@ pub enum Disturbance {
     MovedStake,
     /// Every node with stake has been at its disk reserve for the second half of the history.
     FullDisks,
+    /// The same for the nodes whose share has every segment.
+    FullLargestStakers,
 }
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -120,7 +122,7 @@ impl fmt::Display for ShareModelReport {
 fn apply_disturbance(network: &mut ShareNetwork) -> Vec<f64> {
     let indices = Vec::from_iter(network.iter_honest_indices());
     match network.options.disturbance {
-        Disturbance::None | Disturbance::FullDisks => Vec::new(),
+        Disturbance::None | Disturbance::FullDisks | Disturbance::FullLargestStakers => Vec::new(),
         Disturbance::LostRegions => {
             for index in 0..network.nodes.len() {
                 let region = network.peers.topology.hosts[index].region;
@@ -205,7 +207,8 @@ mod tests {
     fn every_segment_is_read_back_after_each_disturbance() {
         for (attack, disturbance) in [
             (Attack::AllSegments, Disturbance::LostRegions),
-            (Attack::None, Disturbance::FullDisks),
+            (Attack::AllSegments, Disturbance::FullDisks),
+            (Attack::AllSegments, Disturbance::FullLargestStakers),
             (Attack::DefaultShares, Disturbance::Replacement),
             (Attack::OneSegment, Disturbance::MovedStake),
         ] {
@@ -220,13 +223,12 @@ mod tests {
         }
     }
 
-    /// `docs/shares.md` states this limit.
     #[test]
-    fn false_announcements_leave_the_segments_of_full_stakers_to_the_followers() {
+    fn false_announcements_take_no_segment_from_full_stakers() {
         let (attack, disturbance) = (Attack::AllSegments, Disturbance::FullDisks);
         let report =
             run_share_model(ShareModelOptions { nodes: 64, attack, disturbance, ..OPTIONS });
-        assert!(report.lost_count > 0, "{report}");
+        assert_eq!((report.lost_count, report.read_ms.missing_count), (0, 0), "{report}");
     }
 
     #[test]

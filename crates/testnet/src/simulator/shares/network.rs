@@ -5,9 +5,11 @@ use std::time::Duration;
 use cassowary_network::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR};
 use cassowary_protocol::history::{Holders, MIN_ANNOUNCED_COPIES, SearchPlanner};
 use cassowary_storage::ShareReport;
+use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::HistoryCoverage;
-use cassowary_types::share::{Segment, Share, ShareRecord};
-use cassowary_types::{Gwei, Timestamp};
+use cassowary_types::share::{Segment, Share, ShareRecord, encode_graffiti, is_segment_promised};
+use cassowary_types::{Gwei, Root, Timestamp};
+use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -21,6 +23,8 @@ const HOSTILE_STAKE_FRACTION: f64 = 0.3;
 const STAKE_EXPONENT: f64 = 0.8;
 /// Every sixth node is behind a NAT, and advertises an address that no dial reaches.
 const NAT_INTERVAL: usize = 6;
+/// A node with over this fraction of the stake keeps every segment.
+const LARGE_STAKE_DIVISOR: Gwei = 128;
 const START_SECONDS: usize = 30;
 const SETTLING_SLOTS: u32 = 2;
 const FETCH_STEPS_PER_SECOND: usize = 4;
@@ -85,15 +89,19 @@ impl ShareNetwork {
             let stakes = if is_hostile { &mut hostile_stakes } else { &mut honest_stakes };
             network.add_node(stakes.pop().unwrap_or(0), is_hostile);
             let Node { record, stored, stake, .. } = &mut network.nodes[index];
-            record.is_full =
-                options.disturbance == Disturbance::FullDisks && *stake > 0 && !is_hostile;
+            record.is_full = !is_hostile
+                && match options.disturbance {
+                    Disturbance::FullDisks => *stake > 0,
+                    Disturbance::FullLargestStakers => *stake > TOTAL_STAKE / LARGE_STAKE_DIVISOR,
+                    _ => false,
+                };
             record.end_segment = options.segments / if record.is_full { 2 } else { 1 };
             (0..)
                 .zip(stored)
                 .for_each(|(segment, it)| *it = !is_hostile && record.announces(segment));
             network.advertise_share(index);
         }
-        network.keep_unannounced_segments();
+        network.keep_unreleased_segments();
         for second in 1..=START_SECONDS {
             network.peers.running_count = node_count * second / START_SECONDS;
             network.peers.run_for(Duration::from_secs(1));
@@ -102,11 +110,20 @@ impl ShareNetwork {
         network
     }
 
-    /// A full node keeps each segment of its share that too few others announce, whether truly or not.
-    fn keep_unannounced_segments(&mut self) {
+    /// A full node keeps each segment of its share that too little stake has promised, or too few others announce.
+    /// Hostile proposers always promise.
+    fn keep_unreleased_segments(&mut self) {
+        let proposers =
+            WeightedIndex::new(self.nodes.iter().map(|node| node.stake)).expect("a node has stake");
         for segment in 0..Segment::from(self.options.segments) {
+            let graffiti = (0..SLOTS_PER_CHUNK).map(|_| {
+                let record = self.nodes[self.random.sample(&proposers)].record;
+                encode_graffiti(Root::ZERO, segment < record.end_segment.into())
+            });
+            let is_promised = is_segment_promised(graffiti);
             let announcers = self.nodes.iter().filter(|node| node.record.announces(segment));
-            if announcers.take(MIN_ANNOUNCED_COPIES).count() < MIN_ANNOUNCED_COPIES {
+            if !is_promised || announcers.take(MIN_ANNOUNCED_COPIES).count() < MIN_ANNOUNCED_COPIES
+            {
                 for node in self.nodes.iter_mut().filter(|node| node.record.is_full) {
                     node.stored[segment as usize] = node.record.contains(segment);
                 }
