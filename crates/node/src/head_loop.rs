@@ -17,11 +17,13 @@ use cassowary_protocol::{Admission, ChainEvent, Driver, Node, ProtocolError};
 use cassowary_storage::DiskJob;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Topic};
 use cassowary_types::{Timestamp, read_system_time};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::gossip_events::GossipEvents;
 use crate::history::HistoryHandle;
 use crate::memory::{request_heap_trim, resize_memory_budget};
+use crate::priority::{VERIFICATION_NICENESS, create_priority_hook};
 use crate::signer::SignerLink;
 use crate::{Clock, NodeError};
 
@@ -56,6 +58,7 @@ pub struct HeadChannels {
     /// The commands of one step that did not fit into the channel.
     unsent_commands: VecDeque<NetworkCommand>,
     disk_job_ended: Arc<Notify>,
+    verification_pool: Handle,
     /// The replies that confirm a stored payload, each with the record number that must be durable.
     /// The API's limit on concurrent submissions bounds them.
     payload_replies: Vec<(u64, oneshot::Sender<Result<(), String>>)>,
@@ -67,9 +70,9 @@ impl HeadChannels {
         history: HistoryHandle,
         chain_status: Arc<ArcSwap<ChainStatus>>,
         event_sender: EventSender,
-    ) -> Self {
+    ) -> std::io::Result<Self> {
         let (step_time, received_event, unsent_commands) = Default::default();
-        Self {
+        Ok(Self {
             network,
             signer: None,
             received_signer_event: None,
@@ -81,8 +84,17 @@ impl HeadChannels {
             received_event,
             unsent_commands,
             disk_job_ended: Arc::default(),
+            verification_pool: start_verification_pool()?,
             payload_replies: Vec::new(),
-        }
+        })
+    }
+
+    fn spawn_job(&self, pool: &Handle, job: DiskJob) {
+        let disk_job_ended = self.disk_job_ended.clone();
+        pool.spawn_blocking(move || {
+            job.run();
+            disk_job_ended.notify_one();
+        });
     }
 
     async fn send_remaining_commands(&mut self) -> Result<(), NodeError> {
@@ -91,6 +103,16 @@ impl HeadChannels {
         }
         Ok(())
     }
+}
+
+/// Returns a runtime whose blocking threads start on demand, at a lower priority, until the process ends.
+fn start_verification_pool() -> std::io::Result<Handle> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .thread_name("verification")
+        .on_thread_start(create_priority_hook(VERIFICATION_NICENESS))
+        .build()?;
+    // A runtime cannot be dropped inside another one.
+    Ok(std::mem::ManuallyDrop::new(runtime).handle().clone())
 }
 
 fn describe_refusal(admission: Admission) -> Result<(), String> {
@@ -235,11 +257,11 @@ impl Driver for HeadChannels {
     }
 
     fn start_disk_job(&mut self, job: DiskJob) {
-        let disk_job_ended = self.disk_job_ended.clone();
-        tokio::task::spawn_blocking(move || {
-            job.run();
-            disk_job_ended.notify_one();
-        });
+        self.spawn_job(&Handle::current(), job);
+    }
+
+    fn start_verification_job(&mut self, job: DiskJob) {
+        self.spawn_job(&self.verification_pool, job);
     }
 
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<(), NodeError> {

@@ -6,6 +6,8 @@ use rustix::process::getpriority_process;
 pub const BACKGROUND_NICENESS: i32 = 10;
 /// About a third. A builder's reveal passes through these threads, so they are not the lowest.
 pub const API_NICENESS: i32 = 5;
+/// The same. Votes have seconds until the next block, and a reveal comes in the middle of their verification.
+pub const VERIFICATION_NICENESS: i32 = 5;
 /// Niceness sets only a share: a woken thread still waits for the end of the running one's time slice,
 /// unless its own is shorter. See `journal/routes.md`.
 const HEAD_SLICE_PERCENT: u64 = 75;

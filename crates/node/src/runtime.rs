@@ -309,7 +309,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         }
         history.set_validators(node.get_staking_indices());
         history.set_finalized(node.get_chain().get_finalized_anchor().clone());
-        let mut channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender);
+        let mut channels = HeadChannels::new(channel, history.clone(), chain_status, event_sender)?;
         let signer = options.signer.clone().map(|signer| SignerLink::start(signer, config.clone()));
         channels.signer = signer.transpose()?;
         HeadLoop { node, clock, channels, query_receiver, signer_tasks }.run().await

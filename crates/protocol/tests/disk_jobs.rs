@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cassowary_protocol::sync::messages::{BlocksRequest, ChainRequest, Leaf, Status};
 use cassowary_protocol::{ChainEvent, ChainSnapshot, Driver, Node, ProtocolError};
-use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, Column, Disk, DiskJob, KeyStore, MemoryDisk, ValidatorKey};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::*;
@@ -22,6 +22,7 @@ struct Recorder {
     response_count: usize,
     requests: Vec<OutboundRequest>,
     offenses: Vec<Offense>,
+    verdicts: Vec<Verdict>,
     jobs: Vec<DiskJob>,
 }
 
@@ -43,6 +44,7 @@ impl Driver for Recorder {
             match command {
                 NetworkCommand::Publish { topic, .. } => self.published.push(topic),
                 NetworkCommand::Request(request) => self.requests.push(request),
+                NetworkCommand::ReportVerdict { verdict, .. } => self.verdicts.push(verdict),
                 NetworkCommand::ReportPeer { offense, .. } => self.offenses.push(offense),
                 _ => {}
             }
@@ -72,7 +74,10 @@ struct Harness {
 
 impl Harness {
     fn new(key_count: usize) -> Self {
-        let builder = ChainBuilder::new(7, VALIDATOR_COUNT);
+        Self::with_builder(ChainBuilder::new(7, VALIDATOR_COUNT), key_count)
+    }
+
+    fn with_builder(builder: ChainBuilder, key_count: usize) -> Self {
         let config = NetworkConfig { genesis_time: 1000, ..builder.get_config().clone() };
         let (chain_disk, keys_disk) = (Arc::new(MemoryDisk::default()), MemoryDisk::default());
         let store = ChainStore::open(chain_disk.clone(), &config).unwrap();
@@ -108,7 +113,11 @@ impl Harness {
     }
 
     fn receive_gossip(&mut self, topic: Topic, message: &impl Encode) {
-        let (id, peer, body) = (MessageId(0), PeerId(Root::ZERO), message.as_ssz_bytes().into());
+        self.receive_gossip_from(PeerId(Root::ZERO), topic, message);
+    }
+
+    fn receive_gossip_from(&mut self, peer: PeerId, topic: Topic, message: &impl Encode) {
+        let (id, body) = (MessageId(0), message.as_ssz_bytes().into());
         self.recorder.event = Some(NetworkEvent::Gossip { id, peer, topic, body });
         self.run_steps().unwrap();
     }
@@ -582,5 +591,40 @@ mod known_issues {
     #[should_panic(expected = "the reported head has stopped")]
     fn the_reported_head_advances_while_the_disk_stalls() {
         assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");
+    }
+}
+
+#[test]
+fn only_bls_votes_that_the_head_needs_are_verified_without_a_job() {
+    let options = GenesisOptions {
+        validator_count: 256,
+        signature_scheme: SignatureScheme::Bls,
+        ..Default::default()
+    };
+    let mut harness = Harness::with_builder(ChainBuilder::with_options(&options), 0);
+    let built = harness.receive_block(&BlockOptions::default());
+    harness.receive_gossip(Topic::Payload, &built.envelope);
+    harness.run_jobs().unwrap();
+    harness.recorder.verdicts.clear();
+
+    let committee = built.state.get_committee(1).unwrap();
+    let build_vote = |member: &_| harness.builder.build_attestation(1, false, |it| it == *member);
+    let mut votes = Vec::from_iter(committee[..6].iter().flat_map(build_vote));
+    votes[2].signature = votes[3].signature;
+    // The first vote is alone in its job. Peer 2 is the forger, and peer 1 is new too, so it has one vote in a batch.
+    for (peer, vote) in [0, 1, 2, 3, 2, 1].into_iter().zip(&votes) {
+        harness.receive_gossip_from(PeerId(Root::repeat_byte(peer)), Topic::Aggregate, vote);
+    }
+    assert_eq!(harness.recorder.verdicts, []);
+    let ptc_vote = harness.builder.build_payload_attestation(true, 0..300);
+    harness.receive_gossip(Topic::PtcVote, &ptc_vote);
+    assert_eq!(harness.node.get_chain().get_head().payload_status, PayloadStatus::Full);
+    assert_eq!(harness.recorder.verdicts, [Verdict::Accept]);
+
+    use Verdict::*;
+    for expected in [&[Accept][..], &[Accept, Reject, Ignore], &[Accept, Accept], &[]] {
+        harness.recorder.verdicts.clear();
+        harness.run_jobs().unwrap();
+        assert_eq!(harness.recorder.verdicts, expected);
     }
 }

@@ -1,11 +1,13 @@
 //! Counts the duties and rewards of the node's own validators, as the head's chain shows them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cassowary_state::BeaconState;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Attestation, Gwei, Slot, ValidatorIndex, get_epoch, get_start_slot};
+use cassowary_types::{
+    Attestation, Gwei, IndexTable, Slot, ValidatorIndex, get_epoch, get_start_slot,
+};
 use serde::Serialize;
 use serde_utils::quoted_u64;
 
@@ -66,7 +68,9 @@ enum Duty {
 
 #[derive(Default)]
 pub struct DutyCounter {
-    validators: BTreeMap<ValidatorIndex, ValidatorEntry>,
+    indices: IndexTable,
+    /// One for each of `indices`.
+    entries: Vec<ValidatorEntry>,
     /// It also covers the validators that have left.
     pub totals: DutyCounts,
     /// The duties before `listed_end_slot` that are not counted yet, in slot order.
@@ -83,13 +87,14 @@ fn has_vote(attestation: &Attestation, slot: Slot, position: usize) -> bool {
 }
 
 impl DutyCounter {
-    /// Makes `indices` the local validators. The duties of new ones count from `first_slot`.
+    /// Makes the increasing `indices` the local validators. The duties of new ones count from `first_slot`.
     pub fn set_validators(&mut self, indices: &[ValidatorIndex], first_slot: Slot) {
         let new_entry = ValidatorEntry { first_slot, counts: DutyCounts::default() };
         let get_entry =
-            |index: &_| (*index, self.validators.get(index).copied().unwrap_or(new_entry));
-        let validators = indices.iter().map(get_entry).collect();
-        if std::mem::replace(&mut self.validators, validators).is_empty() {
+            |index: &_| self.indices.find_offset(*index).map_or(new_entry, |it| self.entries[it]);
+        let entries = indices.iter().map(get_entry).collect();
+        self.indices = IndexTable::new(indices.into());
+        if std::mem::replace(&mut self.entries, entries).is_empty() {
             (self.listed_end_slot, self.counted_end_slot) = (first_slot, first_slot);
         }
         self.listed_end_slot = self.listed_end_slot.min(first_slot);
@@ -97,7 +102,11 @@ impl DutyCounter {
     }
 
     pub fn iter_counts(&self) -> impl ExactSizeIterator<Item = (ValidatorIndex, &DutyCounts)> {
-        self.validators.iter().map(|(index, entry)| (*index, &entry.counts))
+        self.indices
+            .get_indices()
+            .iter()
+            .zip(&self.entries)
+            .map(|(index, entry)| (*index, &entry.counts))
     }
 
     /// Applies `update` to the counts of validator `index`, if that was local in `slot`.
@@ -107,7 +116,8 @@ impl DutyCounter {
         slot: Slot,
         update: impl Fn(&mut DutyCounts),
     ) {
-        if let Some(entry) = self.validators.get_mut(&index).filter(|it| it.first_slot <= slot) {
+        let entry = self.indices.find_offset(index).map(|offset| &mut self.entries[offset]);
+        if let Some(entry) = entry.filter(|it| it.first_slot <= slot) {
             update(&mut entry.counts);
             update(&mut self.totals);
         }
@@ -116,10 +126,12 @@ impl DutyCounter {
     /// In the `epochs` that no head has covered, the node was paused or behind, and each active validator has missed
     /// one vote.
     fn count_skipped_epochs(&mut self, head_state: &BeaconState, epochs: Range<u64>) {
-        let indices = Vec::from_iter(self.validators.keys().map(|index| u64::from(*index)));
+        let indices =
+            Vec::from_iter(self.indices.get_indices().iter().map(|index| u64::from(*index)));
         for (index, validator) in head_state.iter_validators_at(indices) {
             let index = index as ValidatorIndex;
-            let arrival_epoch = self.validators[&index].first_slot.div_ceil(SLOTS_PER_EPOCH);
+            let Some(offset) = self.indices.find_offset(index) else { continue };
+            let arrival_epoch = self.entries[offset].first_slot.div_ceil(SLOTS_PER_EPOCH);
             let first_epoch = validator
                 .activation_epoch
                 .unwrap_or(epochs.end)
@@ -147,8 +159,7 @@ impl DutyCounter {
                 .enumerate()
                 .map(|(position, index)| (*index, Duty::Vote { position }));
             let block = head_state.get_proposer_index(slot).ok().map(|index| (index, Duty::Block));
-            let duties =
-                votes.chain(block).filter(|(index, _)| self.validators.contains_key(index));
+            let duties = votes.chain(block).filter(|(index, _)| self.indices.contains(*index));
             self.uncounted_duties.extend(duties.map(|(index, duty)| (slot, index, duty)));
             self.listed_end_slot = slot + 1;
         }
@@ -192,7 +203,7 @@ impl DutyCounter {
             // A validator's seats are one duty.
             let mut members = BTreeSet::new();
             for (index, has_signed, change) in rewards.iter_seats() {
-                let is_first_seat = self.validators.contains_key(&index) && members.insert(index);
+                let is_first_seat = self.indices.contains(index) && members.insert(index);
                 self.update_counts(index, slot - 1, |counts| {
                     counts.add_balance_change(change);
                     if is_first_seat {
@@ -202,9 +213,8 @@ impl DutyCounter {
             }
             for rewards in &block.epochs {
                 let first_slot = get_start_slot(rewards.epoch);
-                for (index, entry) in
-                    self.validators.iter_mut().filter(|(_, it)| it.first_slot <= first_slot)
-                {
+                let entries = self.indices.get_indices().iter().zip(&mut self.entries);
+                for (index, entry) in entries.filter(|(_, it)| it.first_slot <= first_slot) {
                     let change = rewards.get_reward(*index as usize).get_total();
                     entry.counts.add_balance_change(change);
                     self.totals.add_balance_change(change);

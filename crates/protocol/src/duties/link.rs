@@ -64,7 +64,9 @@ impl SignerLink {
 
     fn update_status(&mut self, chain: &Chain, slot: Slot) {
         if self.local.is_status_outdated(slot) {
-            let exited_indices = chain.get_head_state().iter_exited_indices();
+            let (state, indices) =
+                (chain.get_head_state(), self.local.get_key_list().indices.clone());
+            let exited_indices = indices.iter().copied().filter(|index| state.has_exited(*index));
             self.local.update_status(slot, get_source_epoch(chain, slot), exited_indices);
         }
     }

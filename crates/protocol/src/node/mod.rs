@@ -7,17 +7,15 @@ mod step;
 mod submissions;
 mod subscriptions;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_storage::{ChainStore, KeyStore};
-use cassowary_types::p2p::{
-    NetworkCommand, NetworkEvent, PeerId, Refusal, Service, Topic, Verdict,
-};
+use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
+use self::batch::VoteQueue;
 pub use self::rules::check_finalized_rules;
 use self::rules::{RulesMonitor, discard_blocks_of_other_rules};
 pub use self::step::Driver;
@@ -55,8 +53,7 @@ pub struct Node {
     duties: Duties,
     subscriptions: Subscriptions,
     commands: Vec<NetworkCommand>,
-    /// The gossip messages of each connected peer that were accepted.
-    accepted_counts: BTreeMap<PeerId, usize>,
+    vote_queue: VoteQueue,
     /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
     /// A payload record that waits for its fsync, by number, and since when the node has seen it wait.
@@ -109,7 +106,7 @@ impl Node {
             duties,
             subscriptions,
             commands,
-            accepted_counts: BTreeMap::new(),
+            vote_queue: VoteQueue::default(),
             events: Vec::new(),
             unsynced_payload: None,
             unsynced_record: None,
@@ -243,11 +240,11 @@ impl Node {
         let context = &mut Context { now, commands: &mut self.commands };
         match event {
             NetworkEvent::PeerConnected(peer) => {
-                self.accepted_counts.insert(peer, 0);
+                self.vote_queue.accepted_counts.insert(peer, 0);
                 self.sync.add_peer(peer, now);
             }
             NetworkEvent::PeerDisconnected(peer) => {
-                self.accepted_counts.remove(&peer);
+                self.vote_queue.accepted_counts.remove(&peer);
                 self.sync.remove_peer(peer, context);
             }
             NetworkEvent::Gossip { id, .. } if self.rules.is_expired() => {
@@ -266,7 +263,7 @@ impl Node {
                             Verdict::Reject
                         }
                     };
-                if let Some(count) = self.accepted_counts.get_mut(&peer) {
+                if let Some(count) = self.vote_queue.accepted_counts.get_mut(&peer) {
                     *count += usize::from(verdict == Verdict::Accept);
                 }
                 if (topic, verdict) == (Topic::Block, Verdict::Accept) {

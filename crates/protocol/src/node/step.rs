@@ -34,6 +34,11 @@ pub trait Driver {
     /// node has at most one unfinished job in each of its queues.
     fn start_disk_job(&mut self, job: DiskJob);
 
+    /// Like `start_disk_job`, for a job that verifies signatures and should yield its core to the node's loop.
+    fn start_verification_job(&mut self, job: DiskJob) {
+        self.start_disk_job(job);
+    }
+
     /// Publishes `Node::get_snapshot`. `events` may reach clients only if there is a snapshot.
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<(), Self::Error>;
 }
@@ -54,6 +59,7 @@ impl Node {
         while let Some(event) = driver.take_signer_event() {
             self.duties.handle_signer_event(event, read_clock());
         }
+        self.advance_vote_job(&read_clock)?;
         self.poll(read_clock())?;
         self.flush_outputs(driver)
     }
@@ -80,14 +86,12 @@ impl Node {
         let key_jobs = signing_job.into_iter().chain(self.readiness.record.take_job());
         let store_jobs = self.get_chain().get_store().take_jobs();
         let prefetch_job = self.importer.chain.take_prefetch_job();
-        let operation_jobs = self.importer.pools.operations.take_jobs();
-        for job in key_jobs
-            .chain(store_jobs)
-            .chain(self.sync.take_jobs())
-            .chain(prefetch_job)
-            .chain(operation_jobs)
-        {
+        for job in key_jobs.chain(store_jobs).chain(self.sync.take_jobs()).chain(prefetch_job) {
             driver.start_disk_job(job);
+        }
+        for job in self.importer.pools.operations.take_jobs().chain(self.vote_queue.jobs.take_job())
+        {
+            driver.start_verification_job(job);
         }
     }
 }

@@ -51,11 +51,14 @@ pub struct Evidence {
     signers: PositionSet,
     stake: StakeShare,
     slots: BTreeMap<Slot, SlotTally>,
+    /// The stake of each counted committee, by slot and shuffling. Each late vote makes its slot count again.
+    member_stakes: BTreeMap<(Slot, Root), Gwei>,
 }
 
 impl Evidence {
     fn update_weights(&mut self, chain: &Chain) {
         if self.finalized.replace(chain.get_finalized()) != Some(chain.get_finalized()) {
+            self.member_stakes.clear();
             let total = chain.get_finalized_anchor().state.compute_total_vote_weight();
             self.stake = StakeShare { seen: sum_stake(chain, self.signers.iter()), total };
         }
@@ -88,6 +91,7 @@ impl Evidence {
     ) {
         self.update_weights(chain);
         self.slots.retain(|slot, _| slots.contains(slot));
+        self.member_stakes.retain(|(slot, _), _| slots.contains(slot));
         for slot in slots {
             let signers = pools.collect_signers(slot, vote_use != VoteUse::PtcSample, |root| {
                 is_counted(chain, slot, root)
@@ -120,12 +124,17 @@ impl Evidence {
             // The budget refuses a committee only until the next slot, when it is counted again.
             let Ok(members) = chain.get_committee_within_budget(shuffling, slot) else { continue };
             let voters = || positions.iter().map(|position| members[position] as usize);
-            let stake = sum_stake(chain, voters());
+            let sum_members = || sum_stake(chain, members.iter().map(|index| *index as usize));
+            let member_stake =
+                *self.member_stakes.entry((slot, shuffling.get_id())).or_insert_with(sum_members);
+            let absent_positions =
+                (0..members.len()).filter(|position| !positions.contains(*position));
+            let stake =
+                member_stake - sum_stake(chain, absent_positions.map(|it| members[it] as usize));
             tally.signer_count += positions.count_members();
             tally.voter_stake = tally.voter_stake.max(stake);
             if members.len() >= MIN_SAMPLE_SIZE {
                 // A committee that lacks its share of the large validators must not count for more.
-                let member_stake = sum_stake(chain, members.iter().map(|index| *index as usize));
                 let whole = member_stake.max(total_stake / SLOTS_PER_EPOCH);
                 tally.sampled_stake = tally.sampled_stake.max(scale_to_total(stake, whole));
             }

@@ -1,15 +1,18 @@
-//! Batch verification of the signatures of queued votes. See `journal/signatures.md`.
+//! Batch verification of the signatures of queued votes and bids. See `journal/signatures.md`.
 //!
-//! `Pools::verify_ahead` validates each vote up to its signature, which it only collects. The
-//! votes then take the usual path, which asks for their results here. After a failure, only the results
-//! that are asked for are searched, so the other votes of a banned peer cost no pairing.
+//! `Pools::collect_claims` validates each message up to its signature, which it only collects. Any thread can verify
+//! those claims. The messages then take the usual path, which asks for their results here. After a failure, only the
+//! results that are asked for are searched, so the other messages of a banned peer cost no pairing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use cassowary_state::AggregateBatch;
+use cassowary_state::{AggregateBatch, Registry};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::Topic;
-use cassowary_types::{Root, SignatureScheme, Timestamp, ValidatorIndex};
+use cassowary_types::{
+    PositionSet, PublicKey, Root, Signature, SignatureScheme, Timestamp, ValidatorIndex,
+};
 
 use super::Pools;
 use super::aggregate::Aggregate;
@@ -22,39 +25,87 @@ pub fn is_batched(scheme: SignatureScheme, topic: Topic) -> bool {
     scheme == SignatureScheme::Bls
         && matches!(
             topic,
-            Topic::Aggregate | Topic::SubnetVote(_) | Topic::PtcVote | Topic::SyncVote
+            Topic::Aggregate | Topic::SubnetVote(_) | Topic::PtcVote | Topic::SyncVote | Topic::Bid
         )
 }
 
-/// Checks the signatures of votes.
-pub struct VoteVerifier {
-    /// The signatures of the last `verify_ahead`.
-    batch: AggregateBatch,
-    /// The index in `batch` by the hash of a signature, its message and its signers.
-    indices: BTreeMap<Root, usize>,
-    is_collecting: bool,
+enum Signers {
+    /// Positions in a committee.
+    Members(Arc<[ValidatorIndex]>, PositionSet),
+    Key(PublicKey),
 }
 
-impl Default for VoteVerifier {
-    fn default() -> Self {
-        let batch = AggregateBatch::new(SignatureScheme::Bls);
-        Self { batch, indices: BTreeMap::new(), is_collecting: false }
+struct Claim {
+    /// The hash of the signature, its message and its signers.
+    id: Root,
+    signers: Signers,
+    signing_root: Root,
+    signature: Signature,
+}
+
+/// Unverified signatures.
+pub struct Claims {
+    registry: Arc<Registry>,
+    claims: Vec<Claim>,
+}
+
+pub struct SignatureResults {
+    batch: AggregateBatch,
+    /// The index in `batch` by `Claim::id`.
+    indices: BTreeMap<Root, usize>,
+}
+
+impl Claims {
+    pub fn is_empty(&self) -> bool {
+        self.claims.is_empty()
     }
+
+    /// Does the work for all results up to the first invalid one.
+    pub fn verify(&self) -> SignatureResults {
+        let (mut batch, mut indices) = (AggregateBatch::new(SignatureScheme::Bls), BTreeMap::new());
+        for Claim { id, signers, signing_root, signature } in &self.claims {
+            indices.entry(*id).or_insert_with(|| match signers {
+                Signers::Members(members, positions) => batch.add_aggregate(
+                    &self.registry,
+                    (members, positions),
+                    *signing_root,
+                    signature,
+                ),
+                Signers::Key(key) => batch.add_keys([key], *signing_root, signature),
+            });
+        }
+        _ = (0..indices.len()).all(|index| batch.verify_claim(&self.registry, index));
+        SignatureResults { batch, indices }
+    }
+}
+
+/// Checks the signatures of votes and bids.
+#[derive(Default)]
+pub struct VoteVerifier {
+    /// `Some` during `collect_claims`.
+    claims: Option<Vec<Claim>>,
+    /// Of the last batch.
+    results: Option<SignatureResults>,
 }
 
 impl std::fmt::Debug for VoteVerifier {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.indices.fmt(formatter)
+        self.results.as_ref().map(|results| &results.indices).fmt(formatter)
     }
 }
 
 impl VoteVerifier {
-    /// Returns whether `verify_ahead` is running, during which no message may be applied.
+    /// Returns whether `collect_claims` is running, during which no message may be applied.
     pub fn is_collecting(&self) -> bool {
-        self.is_collecting
+        self.claims.is_some()
     }
 
-    /// Is `is_signed_by`, but returns false during `verify_ahead`, which ends the vote's validation.
+    fn find_result(&mut self, chain: &Chain, id: Root) -> Option<bool> {
+        let SignatureResults { batch, indices } = self.results.as_mut()?;
+        Some(batch.verify_claim(chain.get_registry(), *indices.get(&id)?))
+    }
+
+    /// Is `is_signed_by`, but returns false during `collect_claims`, which ends the vote's validation.
     pub fn check_signature(
         &mut self,
         chain: &Chain,
@@ -62,32 +113,78 @@ impl VoteVerifier {
         signing_root: Root,
         aggregate: &Aggregate,
     ) -> bool {
-        if !self.is_collecting && self.indices.is_empty() {
+        if self.claims.is_none() && self.results.is_none() {
             return is_signed_by(chain, members, signing_root, aggregate);
         }
         if !fits_members(aggregate, members) {
             return false;
         }
-        let Aggregate { signers, signature } = aggregate;
+        let &Aggregate { ref signers, signature } = aggregate;
         let signer_bytes = Vec::from_iter(signers.iter().map(|it| members[it].to_le_bytes()));
-        let claim = hash_parts(&[&signature.0.0, &signing_root.0, signer_bytes.as_flattened()]);
-        let (batch, registry) = (&mut self.batch, chain.get_registry());
-        if self.is_collecting {
-            let add_claim =
-                || batch.add_aggregate(registry, (members, signers), signing_root, signature);
-            self.indices.entry(claim).or_insert_with(add_claim);
-            return false;
-        }
-        match self.indices.get(&claim) {
-            Some(index) => batch.verify_claim(registry, *index),
-            None => is_signed_by(chain, members, signing_root, aggregate),
-        }
+        let id = hash_parts(&[&[0], &signature.0.0, &signing_root.0, signer_bytes.as_flattened()]);
+        let Some(claims) = &mut self.claims else {
+            let result = self.find_result(chain, id);
+            return result.unwrap_or_else(|| is_signed_by(chain, members, signing_root, aggregate));
+        };
+        let known_members = claims.iter().rev().find_map(|claim| match &claim.signers {
+            Signers::Members(known, _) if **known == *members => Some(known.clone()),
+            _ => None,
+        });
+        let signers =
+            Signers::Members(known_members.unwrap_or_else(|| members.into()), signers.clone());
+        claims.push(Claim { id, signers, signing_root, signature });
+        false
+    }
+
+    /// Like `check_signature`, for the signature of one `key`.
+    pub fn check_key_signature(
+        &mut self,
+        chain: &Chain,
+        key: PublicKey,
+        signing_root: Root,
+        signature: Signature,
+    ) -> bool {
+        let id = hash_parts(&[&[1], &signature.0.0, &signing_root.0, &key.0.0]);
+        let Some(claims) = &mut self.claims else {
+            let verify =
+                || chain.get_config().signature_scheme.verify(&key, signing_root, &signature);
+            return self.find_result(chain, id).unwrap_or_else(verify);
+        };
+        claims.push(Claim { id, signers: Signers::Key(key), signing_root, signature });
+        false
     }
 }
 
 impl Pools {
-    /// Makes one batch of the signatures of the votes among `messages`, before `handle_gossip` gets
-    /// them. It changes no outcome, only its cost.
+    /// Returns the signatures that `handle_gossip` will check for the votes and bids among `messages`.
+    pub(crate) fn collect_claims<'a>(
+        &mut self,
+        chain: &mut Chain,
+        messages: impl Iterator<Item = (Topic, &'a [u8])>,
+        now: Timestamp,
+    ) -> Claims {
+        let scheme = chain.get_config().signature_scheme;
+        self.update_window(chain);
+        self.verifier.claims = Some(Vec::new());
+        chain.set_read_deferral(true);
+        for (topic, bytes) in
+            messages.filter(|it| is_batched(scheme, it.0)).take(MAX_SIGNATURE_BATCH_COUNT)
+        {
+            // Any error, also of storage, recurs in `handle_gossip`.
+            _ = self.add_message(chain, topic, bytes, now);
+        }
+        chain.set_read_deferral(false);
+        let claims = self.verifier.claims.take().unwrap_or_default();
+        metrics::counter!("cassowary_pool_batched_signatures_total").increment(claims.len() as u64);
+        Claims { registry: chain.get_registry().clone(), claims }
+    }
+
+    /// Gives `handle_gossip` the results of `Claims::verify`. They change no outcome, only its cost.
+    pub(crate) fn set_signature_results(&mut self, results: SignatureResults) {
+        self.verifier.results = Some(results);
+    }
+
+    /// Verifies the signatures among `messages` as one batch on this thread, before `handle_gossip` gets them.
     pub fn verify_ahead<'a>(
         &mut self,
         chain: &mut Chain,
@@ -95,36 +192,22 @@ impl Pools {
         now: Timestamp,
     ) {
         let scheme = chain.get_config().signature_scheme;
-        if scheme != SignatureScheme::Bls {
-            return;
+        let messages = Vec::from_iter(messages.filter(|(topic, _)| is_batched(scheme, *topic)));
+        if messages.len() > 1 {
+            let claims = self.collect_claims(chain, messages.into_iter(), now);
+            self.set_signature_results(claims.verify());
         }
-        let votes = messages.filter(|(topic, _)| is_batched(scheme, *topic));
-        let votes: Vec<_> = votes.take(MAX_SIGNATURE_BATCH_COUNT).collect();
-        if votes.len() < 2 {
-            return;
-        }
-        self.update_window(chain);
-        self.verifier = VoteVerifier { is_collecting: true, ..Default::default() };
-        chain.set_read_deferral(true);
-        for (topic, bytes) in votes {
-            // Any error, also of storage, recurs in `handle_gossip`.
-            _ = self.add_message(chain, topic, bytes, now);
-        }
-        chain.set_read_deferral(false);
-        self.verifier.is_collecting = false;
-        metrics::counter!("cassowary_pool_batched_signatures_total")
-            .increment(self.verifier.indices.len() as u64);
     }
 }
 
 #[cfg(test)]
 impl VoteVerifier {
     pub fn count_results(&mut self, chain: &Chain, is_valid: bool) -> usize {
-        let verify_claim = |index: &usize| self.batch.verify_claim(chain.get_registry(), *index);
-        self.indices.values().map(verify_claim).filter(|result| *result == is_valid).count()
+        let ids = Vec::from_iter(self.results.iter().flat_map(|it| it.indices.keys().copied()));
+        ids.into_iter().filter(|id| self.find_result(chain, *id) == Some(is_valid)).count()
     }
 
     pub fn count_checks(&self) -> usize {
-        self.batch.count_checks()
+        self.results.as_ref().map_or(0, |results| results.batch.count_checks())
     }
 }

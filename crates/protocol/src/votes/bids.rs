@@ -10,6 +10,7 @@ use cassowary_types::{
     Slot, Timestamp, TreeHash, get_epoch,
 };
 
+use super::batch::VoteVerifier;
 use super::builder_scores::BuilderScores;
 use super::limits::{MAX_BIDDERS, MAX_BIDS, MAX_BIDS_PER_BUILDER};
 use super::outcome::{
@@ -84,6 +85,7 @@ impl BidPool {
     pub fn insert(
         &mut self,
         chain: &mut Chain,
+        verifier: &mut VoteVerifier,
         signed_bid: SignedExecutionPayloadBid,
         now: Timestamp,
     ) -> Validation {
@@ -106,7 +108,8 @@ impl BidPool {
         let builder_key = (chain.get_registry().get_builder_keys().get(bid.builder_index as usize))
             .ok_or(GossipOutcome::Ignore)?;
         let root = config.get_signing_root(Domain::Builder, bid.tree_hash_root());
-        let is_signed = config.signature_scheme.verify(builder_key, root, &signed_bid.signature);
+        let is_signed =
+            verifier.check_key_signature(chain, *builder_key, root, signed_bid.signature);
         reject_unless(is_signed, "the bid's signature is invalid")?;
         let is_new_hash = bid.payload_hash != parent_payload_hash;
         reject_unless(is_new_hash, "payload_hash equals parent_payload_hash")?;

@@ -1,9 +1,10 @@
 //! Verified messages that carry signatures of this node's validators, until `Duties` reads them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use cassowary_types::{AttestationData, PayloadAttestationData, Root, Slot, ValidatorIndex};
+use cassowary_types::{
+    AttestationData, IndexTable, PayloadAttestationData, Root, Slot, ValidatorIndex,
+};
 
 use super::limits::MAX_UNREAD_LOCAL_MESSAGES;
 use super::outcome::count_limit_drop;
@@ -27,8 +28,7 @@ pub type LocalSigners = BTreeMap<(Slot, DutyMessage), Vec<ValidatorIndex>>;
 
 #[derive(Debug, Default)]
 pub struct LocalSignatures {
-    /// In increasing order.
-    pub local_validators: Arc<[ValidatorIndex]>,
+    pub local_validators: IndexTable,
     pub unread: LocalSigners,
 }
 
@@ -40,10 +40,11 @@ impl LocalSignatures {
         signers: impl IntoIterator<Item = ValidatorIndex>,
     ) {
         let validators = &self.local_validators;
-        let (Some(first), Some(last)) = (validators.first(), validators.last()) else { return };
-        let mut local_signers = (signers.into_iter())
-            .filter(|it| (first..=last).contains(&it) && validators.binary_search(it).is_ok())
-            .peekable();
+        if validators.get_indices().is_empty() {
+            return;
+        }
+        let mut local_signers =
+            signers.into_iter().filter(|it| validators.contains(*it)).peekable();
         if local_signers.peek().is_some() {
             let known_signers = self.unread.entry((slot, message)).or_default();
             known_signers.extend(local_signers);

@@ -38,15 +38,16 @@ use std::sync::Arc;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Attestation, AttesterSlashing, Checkpoint, Decode, Encode, Epoch, Head, PayloadAttestation,
-    ProposerSlashing, Root, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, Slot,
-    SyncVote, Timestamp, ValidatorIndex, get_epoch, get_start_slot,
+    Attestation, AttesterSlashing, Checkpoint, Decode, Encode, Epoch, Head, IndexTable,
+    PayloadAttestation, ProposerSlashing, Root, SignatureScheme, SignedBeaconBlock,
+    SignedExecutionPayloadBid, Slot, SyncVote, Timestamp, ValidatorIndex, get_epoch,
+    get_start_slot,
 };
 
 pub(crate) use self::aggregate::Aggregate;
 use self::attestations::{AttestationPool, Insertion};
 use self::batch::VoteVerifier;
-pub(crate) use self::batch::is_batched;
+pub(crate) use self::batch::{SignatureResults, is_batched};
 pub use self::bids::BidParent;
 use self::bids::BidPool;
 use self::limits::{
@@ -207,7 +208,7 @@ impl Pools {
             Topic::Bid => {
                 let bid = SignedExecutionPayloadBid::from_ssz_bytes(bytes)?;
                 ignore_unless(bid.message.slot >= first_proposal_input_slot)?;
-                self.bids.insert(chain, bid, now)
+                self.bids.insert(chain, &mut self.verifier, bid, now)
             }
             Topic::ProposerSlashing => {
                 self.proposer_slashings.insert(chain, Decode::from_ssz_bytes(bytes)?, false)
@@ -391,12 +392,12 @@ impl Pools {
 impl Pools {
     /// Names the validators, in increasing order, for which this node aggregates.
     pub(crate) fn set_local_validators(&mut self, validators: Arc<[ValidatorIndex]>) {
-        self.local_signatures.local_validators = validators.clone();
+        self.local_signatures.local_validators = IndexTable::new(validators.clone());
         self.subnet_votes.set_local_validators(validators);
     }
 
     pub(crate) fn get_local_validators(&self) -> &[ValidatorIndex] {
-        &self.local_signatures.local_validators
+        self.local_signatures.local_validators.get_indices()
     }
 
     /// Adds this node's own subnet vote, which it publishes as an aggregate if nobody else does.

@@ -4,7 +4,7 @@
 use cassowary_types::ValidatorIndex;
 
 use crate::BeaconState;
-use crate::fields::EXIT_INITIATED;
+use crate::fields::{EXIT_INITIATED, EXITED};
 
 /// A validator whose effective balance falls to this value is ejected.
 pub(super) const EJECTION_INCREMENTS: u16 = 16;
@@ -60,6 +60,12 @@ impl BeaconState {
                 self.columns.validator_flags.set(index as usize, 0);
             }
         }
+    }
+
+    /// Returns whether `iter_exited_indices` yields `index`.
+    pub fn has_exited(&self, index: ValidatorIndex) -> bool {
+        let flags = &self.columns.validator_flags;
+        (index as usize) < flags.len() && flags.get(index as usize) & EXITED != 0
     }
 
     /// Yields the validators that have exited by the state's epoch.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    AttestationData, Epoch, PublicKey, SecretKey, SignatureScheme, Slot, ValidatorIndex, get_epoch,
+    AttestationData, Epoch, IndexTable, PublicKey, SecretKey, SignatureScheme, Slot,
+    ValidatorIndex, get_epoch,
 };
 
 use super::copies::Table;
@@ -47,6 +48,8 @@ pub struct SlashingProtection {
     scheme: SignatureScheme,
     /// Sorted by index.
     pub(super) keys: Vec<ValidatorKey>,
+    /// Those of `keys`.
+    indices: IndexTable,
     /// The entry in the key table of each of `keys`.
     pub(super) entries: Vec<u32>,
     /// The keys without a validator index, with their entries.
@@ -68,6 +71,7 @@ impl SlashingProtection {
             store,
             scheme,
             keys: Vec::new(),
+            indices: IndexTable::default(),
             entries: Vec::new(),
             pending_keys: Vec::new(),
             next_block_slot: next_slot,
@@ -127,6 +131,7 @@ impl SlashingProtection {
         }
         keys.sort_by_key(|(key, _)| key.index);
         (self.keys, self.entries) = keys.into_iter().unzip();
+        self.indices = IndexTable::new(self.keys.iter().map(|key| key.index).collect());
     }
 
     /// Yields the public keys that have no validator index yet.
@@ -188,21 +193,11 @@ impl SlashingProtection {
     }
 
     pub fn get_secret_key(&self, index: ValidatorIndex) -> Option<&SecretKey> {
-        self.find_key_offset(index).map(|offset| &self.keys[offset].secret_key)
-    }
-
-    /// Every member of a committee is looked up, and most nodes have one range of indices.
-    fn find_key_offset(&self, index: ValidatorIndex) -> Option<usize> {
-        let offset = index.checked_sub(self.keys.first()?.index)? as usize;
-        match self.keys.get(offset) {
-            Some(key) if key.index == index => Some(offset),
-            _ if index > self.keys.last()?.index => None,
-            _ => self.keys.binary_search_by_key(&index, |key| key.index).ok(),
-        }
+        self.indices.find_offset(index).map(|offset| &self.keys[offset].secret_key)
     }
 
     pub(super) fn find_entry(&self, index: ValidatorIndex) -> Option<usize> {
-        self.find_key_offset(index).map(|offset| self.entries[offset] as usize)
+        self.indices.find_offset(index).map(|offset| self.entries[offset] as usize)
     }
 
     /// Returns the bounds of validator `index` if its key is in the directory.
