@@ -1,8 +1,5 @@
 //! SHA-256, one input at a time or in batches.
 
-#[cfg(target_arch = "x86_64")]
-mod avx512;
-
 use sha2::{Digest, Sha256};
 
 use crate::Root;
@@ -40,15 +37,38 @@ pub fn hash_blocks(input: &[u8], output: &mut [u8]) {
     }
 }
 
-/// Hashes the first blocks if the CPU has AVX-512, and returns the number of blocks hashed.
+/// Hashes the first blocks if the CPU has AVX-512, and returns the number of blocks hashed. hashtree itself prefers
+/// SHA-NI, which takes twice as long for whole groups.
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
 fn hash_blocks_avx512(input: &[u8], output: &mut [u8]) -> usize {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512bw") {
-        // SAFETY: the CPU has the instructions.
-        #[allow(unsafe_code)]
-        return unsafe { avx512::hash_blocks(input.as_chunks().0, output.as_chunks_mut().0) };
+    const LANE_COUNT: usize = 16;
+    unsafe extern "C" {
+        fn hashtree_sha256_avx512_x16(output: *mut u8, input: *const u8, block_count: u64);
     }
-    _ = (input, output);
+    let block_count = input.len() / 64;
+    if block_count < LANE_COUNT
+        || !(is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vl"))
+    {
+        return 0;
+    }
+    let mut hash_range = |start: usize, count: usize| {
+        let (input, output) =
+            (&input[start * 64..][..count * 64], &mut output[start * 32..][..count * 32]);
+        // SAFETY: the CPU has the instructions, and both slices hold `count` blocks.
+        unsafe { hashtree_sha256_avx512_x16(output.as_mut_ptr(), input.as_ptr(), count as u64) };
+        start + count
+    };
+    let hashed_count = hash_range(0, block_count - block_count % LANE_COUNT);
+    match block_count - hashed_count > LANE_COUNT / 2 {
+        // The last group overlaps the one before it.
+        true => hash_range(block_count - LANE_COUNT, LANE_COUNT),
+        false => hashed_count,
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn hash_blocks_avx512(_input: &[u8], _output: &mut [u8]) -> usize {
     0
 }
 
