@@ -119,12 +119,13 @@ impl PositionSet {
     /// Yields the members in increasing order.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = usize> + '_ {
-        self.iter_words().flat_map(|(index, word)| iter_word(index, word))
+        self.iter_words().flat_map(|(index, word)| iter_word_bits(index, word))
     }
 
     /// Yields the members that are not in `other`, in increasing order.
     pub fn iter_difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = usize> + 'a {
-        self.iter_words().flat_map(|(index, word)| iter_word(index, word & !other.get_word(index)))
+        self.iter_words()
+            .flat_map(|(index, word)| iter_word_bits(index, word & !other.get_word(index)))
     }
 
     pub fn is_subset(&self, other: &Self) -> bool {
@@ -245,8 +246,9 @@ impl PositionSlice<'_> {
     }
 }
 
+/// Yields the indices of the set bits of the word at `word_index`, in ascending order.
 #[inline]
-fn iter_word(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
+pub fn iter_word_bits(word_index: usize, mut word: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let bit_index = (word != 0).then(|| word.trailing_zeros() as usize)?;
         word &= word - 1;

@@ -98,13 +98,8 @@ pub struct ItemSet {
     words: Vec<u64>,
 }
 
-/// Returns the indices of the set bits of the word at `word_index`, in ascending order.
-pub(super) fn iter_word(word_index: usize, mut word: u64) -> impl Iterator<Item = u64> {
-    std::iter::from_fn(move || {
-        let bit = (word != 0).then(|| word.trailing_zeros())?;
-        word &= word - 1;
-        Some(word_index as u64 * 64 + u64::from(bit))
-    })
+pub(super) fn iter_word(word_index: usize, word: u64) -> impl Iterator<Item = u64> {
+    cassowary_types::iter_word_bits(word_index, word).map(|index| index as u64)
 }
 
 impl ItemSet {

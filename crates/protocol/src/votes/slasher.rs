@@ -6,6 +6,7 @@ use cassowary_types::{
     AttestationData, AttesterSlashing, Epoch, IndexedAttestation, Slot, ValidatorIndex,
     VariableList,
 };
+use fixedbitset::FixedBitSet;
 
 use super::attestations::{AttestationPool, VoteGroup};
 use super::limits::MAX_VOTE_LINKS;
@@ -36,23 +37,8 @@ impl Link {
 /// One bit per validator.
 #[derive(Debug, Default)]
 struct Voters {
-    words: Vec<u64>,
+    bits: FixedBitSet,
     count: usize,
-}
-
-impl Voters {
-    fn contains(&self, index: ValidatorIndex) -> bool {
-        self.words.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
-    }
-
-    fn insert(&mut self, index: ValidatorIndex) {
-        let word_index = index as usize / 64;
-        if word_index >= self.words.len() {
-            self.words.resize(word_index + 1, 0);
-        }
-        self.count += usize::from(!self.contains(index));
-        self.words[word_index] |= 1 << (index % 64);
-    }
 }
 
 /// Who voted for which link. It is indexed by validator, so it finds conflicts across shufflings.
@@ -72,7 +58,7 @@ impl Slasher {
         let link = Link::from_data(data);
         let conflicting_links = self.links.iter().filter(|(other, _)| link.conflicts_with(**other));
         let voter_sets: Vec<&Voters> = conflicting_links.map(|(_, voters)| voters).collect();
-        move |index| voter_sets.iter().any(|voters| voters.contains(index))
+        move |index| voter_sets.iter().any(|voters| voters.bits.contains(index as usize))
     }
 
     /// Records the first votes of `validators` for `data`, and returns whether any is slashable.
@@ -88,7 +74,9 @@ impl Slasher {
             count_limit_drop("vote_links");
         }
         let voters = self.links.entry(link).or_default();
-        validators.iter().for_each(|index| voters.insert(*index));
+        voters.bits.grow(validators.iter().max().map_or(0, |index| *index as usize + 1));
+        voters.count +=
+            validators.iter().filter(|index| !voters.bits.put(**index as usize)).count();
         !offenders.is_empty()
     }
 

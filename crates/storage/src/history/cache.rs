@@ -1,38 +1,48 @@
-//! A bounded cache without a global lock.
+//! A bounded cache whose values can become outdated.
 
+use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use quick_cache::UnitWeighter;
 
-/// Direct-mapped: each key has one entry, which it takes over on a miss.
+/// Evictions depend on the hashes, which must be equal in every run of the simulator.
+type FixedHasher = BuildHasherDefault<DefaultHasher>;
+
 pub struct Cache<K, V> {
     name: &'static str,
-    entries: Vec<Entry<K, V>>,
+    entries: quick_cache::sync::Cache<u64, (K, Arc<V>), UnitWeighter, FixedHasher>,
 }
 
-type Entry<K, V> = RwLock<Option<(K, Arc<V>)>>;
-
-impl<K: PartialEq, V> Cache<K, V> {
+impl<K: Clone + PartialEq, V> Cache<K, V> {
     pub fn new(name: &'static str, size: usize) -> Self {
-        Self { name, entries: (0..size).map(|_| RwLock::default()).collect() }
+        let (hasher, lifecycle) = Default::default();
+        Self {
+            name,
+            entries: quick_cache::sync::Cache::with(
+                size,
+                size as u64,
+                UnitWeighter,
+                hasher,
+                lifecycle,
+            ),
+        }
     }
 
-    /// Returns the value of `key`, whose hash is `key_hash`. `load` runs without a lock.
+    /// Returns the value of `key`, which replaces that of another key with the same `id`. `load` runs without a lock.
     pub fn get_or_load<E>(
         &self,
-        key_hash: u64,
+        id: u64,
         key: K,
         load: impl FnOnce() -> Result<V, E>,
     ) -> Result<Arc<V>, E> {
-        let entry = &self.entries[(key_hash % self.entries.len() as u64) as usize];
-        if let Some((_, value)) = entry.read().as_ref().filter(|(cached_key, _)| *cached_key == key)
+        if let Some((_, value)) = self.entries.get(&id).filter(|(cached_key, _)| *cached_key == key)
         {
-            return Ok(value.clone());
+            return Ok(value);
         }
         metrics::counter!("cassowary_history_cache_misses_total", "cache" => self.name)
             .increment(1);
         let value = Arc::new(load()?);
-        *entry.write() = Some((key, value.clone()));
+        self.entries.insert(id, (key, value.clone()));
         Ok(value)
     }
 }

@@ -217,10 +217,6 @@ impl HistoryCoverage {
         self.iter_missing_share_payloads().collect()
     }
 
-    pub fn are_blocks_required(&self, index: u64) -> bool {
-        self.is_required(ItemKey::Blocks(index))
-    }
-
     /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.
     pub fn count_unverified_payload_slots(&self) -> u64 {
         let start_slot = self.get_first_backfilled_payload_slot();

@@ -1,11 +1,10 @@
 //! The process's recent BLS results. Each entry is a fact about points, whoever asks, so the cache changes
 //! costs and never a verdict. Only valid signatures add entries. See `journal/verified-signatures.md`.
 
-use std::collections::HashMap;
-use std::hash::Hash;
 use std::sync::LazyLock;
 
 use blst::{MultiPoint, min_pk as curve};
+use hashlink::LruCache;
 use parking_lot::Mutex;
 
 use super::Signature;
@@ -13,38 +12,13 @@ use super::bls::SIGNATURE_TAG;
 use super::curve::MessagePoint;
 use crate::Root;
 
-/// These capacities fill a hash table of a power of two. An entry lasts for at least this many others.
-const SIGNATURES_PER_GENERATION: usize = 896;
-const MESSAGES_PER_GENERATION: usize = 224;
+const MAX_SIGNATURE_COUNT: usize = 1536;
+const MAX_MESSAGE_COUNT: usize = 384;
 
-static SIGNATURES: LazyLock<Mutex<RecentMap<Signature, VerifiedSignature>>> =
-    LazyLock::new(|| RecentMap::new(SIGNATURES_PER_GENERATION).into());
-static MESSAGE_POINTS: LazyLock<Mutex<RecentMap<Root, MessagePoint>>> =
-    LazyLock::new(|| RecentMap::new(MESSAGES_PER_GENERATION).into());
-
-/// Drops its older generation when the newer one is full.
-struct RecentMap<Key, Value> {
-    generations: [HashMap<Key, Box<Value>>; 2],
-    generation_size: usize,
-}
-
-impl<Key: Eq + Hash, Value: Copy> RecentMap<Key, Value> {
-    fn new(generation_size: usize) -> Self {
-        Self { generations: Default::default(), generation_size }
-    }
-
-    fn get(&self, key: &Key) -> Option<Value> {
-        self.generations.iter().find_map(|generation| generation.get(key)).map(|value| **value)
-    }
-
-    fn insert(&mut self, key: Key, value: Value) {
-        if self.generations[0].len() >= self.generation_size {
-            self.generations.swap(0, 1);
-            self.generations[0].clear();
-        }
-        self.generations[0].insert(key, value.into());
-    }
-}
+static SIGNATURES: LazyLock<Mutex<LruCache<Signature, VerifiedSignature>>> =
+    LazyLock::new(|| LruCache::new(MAX_SIGNATURE_COUNT).into());
+static MESSAGE_POINTS: LazyLock<Mutex<LruCache<Root, MessagePoint>>> =
+    LazyLock::new(|| LruCache::new(MAX_MESSAGE_COUNT).into());
 
 /// The valid BLS signature of a message under a key, which can be a sum. Neither point is infinity.
 #[derive(Clone, Copy)]
@@ -57,7 +31,7 @@ pub struct VerifiedSignature {
 impl VerifiedSignature {
     /// Returns the key and the message for which `signature` has recently been valid.
     pub(super) fn find(signature: &Signature) -> Option<Self> {
-        SIGNATURES.lock().get(signature)
+        SIGNATURES.lock().get(signature).copied()
     }
 
     /// Adds it to the cache, and returns its encoding.
@@ -79,25 +53,10 @@ impl VerifiedSignature {
 
 /// Returns the cached point of `message`, or computes it.
 pub(super) fn load_message_point(message: Root) -> MessagePoint {
-    let point = MESSAGE_POINTS.lock().get(&message);
+    let point = MESSAGE_POINTS.lock().get(&message).copied();
     point.unwrap_or_else(|| MessagePoint::compute(message.as_slice(), SIGNATURE_TAG))
 }
 
 pub(super) fn record_message_point(message: Root, point: MessagePoint) {
     MESSAGE_POINTS.lock().insert(message, point);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn map_keeps_between_one_and_two_generations() {
-        let mut map = RecentMap::new(4);
-        for key in 0..20 {
-            map.insert(key, key);
-            assert!((key.max(4) - 4..=key).all(|it| map.get(&it) == Some(it)));
-            assert!((0..=key).filter_map(|it| map.get(&it)).count() <= 8);
-        }
-    }
 }

@@ -3,10 +3,9 @@
 //! A block's root commits to its ancestors' bids, so the position depends neither on the node that
 //! supplies the blocks nor on the clock. A reorganization needs no handling.
 
-use std::collections::VecDeque;
-
 use cassowary_api::schema::BidParent;
 use cassowary_types::{ExecutionPayloadBid, Root, Slot};
+use hashlink::LruCache;
 
 use super::BlockSummary;
 use crate::builder::Progress;
@@ -24,28 +23,28 @@ pub(super) fn get_bid_parent(bid: &ExecutionPayloadBid) -> BidParent {
 }
 
 /// The newest positions that the blocks of one node have proven. No node can evict those of another.
-#[derive(Default)]
 pub(super) struct BranchCache {
-    branches: VecDeque<(BidParent, Position)>,
+    branches: LruCache<BidParent, Position>,
     /// The position of the branch that each block extends, by the block's root.
-    blocks: VecDeque<(Root, Position)>,
+    blocks: LruCache<Root, Position>,
 }
 
-fn find_position<Key: PartialEq>(
-    entries: &VecDeque<(Key, Position)>,
-    key: Key,
-) -> Option<Position> {
-    entries.iter().find(|(cached, _)| *cached == key).map(|(_, position)| *position)
+impl Default for BranchCache {
+    fn default() -> Self {
+        Self {
+            branches: LruCache::new(MAX_CACHED_BRANCH_COUNT),
+            blocks: LruCache::new(MAX_CACHED_BLOCK_COUNT),
+        }
+    }
 }
 
 impl BranchCache {
     pub fn find_position_before(&self, block_root: Root) -> Option<Position> {
-        find_position(&self.blocks, block_root)
+        self.blocks.peek(&block_root).copied()
     }
 
     fn insert_block(&mut self, root: Root, position: Position) {
-        self.blocks.push_front((root, position));
-        self.blocks.truncate(MAX_CACHED_BLOCK_COUNT);
+        self.blocks.insert(root, position);
     }
 }
 
@@ -73,15 +72,14 @@ impl BranchWalk {
     ) -> Result<Position, Root> {
         let (parent, slot) = self.cursor;
         let has_earlier_bid = progress.bids.range(..slot).next().is_some();
-        let position = (self.position.or_else(|| find_position(&cache.branches, parent)))
+        let position = (self.position.or_else(|| cache.branches.peek(&parent).copied()))
             .or((!has_earlier_bid).then(Position::default))
             .ok_or(parent.parent_block_root)?;
         // The walk does not see finalized bids, which are no longer recorded.
         let position = position.merge(progress.get_finalized_position());
         // Only a fetched block proves that `branch` precedes the slot at which the walk ended.
         if parent != self.branch || self.position.is_some() {
-            cache.branches.push_front((self.branch, position));
-            cache.branches.truncate(MAX_CACHED_BRANCH_COUNT);
+            cache.branches.insert(self.branch, position);
         }
         self.passed_roots.drain(..).rev().for_each(|root| cache.insert_block(root, position));
         Ok(position)

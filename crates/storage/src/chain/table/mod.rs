@@ -24,7 +24,7 @@ pub use self::flush::{Flush, RunSet, TableManifest};
 pub use self::key::{BlockKey, Column};
 use self::key::{ColumnBounds, Key};
 pub use self::run::RUN_PREFIX;
-use self::run::{Entry, PageCache, Run};
+use self::run::{Entry, MAX_CACHED_PAGE_COUNT, PageCache, Run};
 use super::describe_damage;
 use super::record_file::RecordDirectory;
 use crate::StorageError;
@@ -46,7 +46,7 @@ impl Table {
         Self {
             directory,
             contents: contents.into(),
-            page_cache: Mutex::default(),
+            page_cache: PageCache::new(MAX_CACHED_PAGE_COUNT).into(),
             generation: 0.into(),
         }
     }
@@ -81,7 +81,7 @@ impl Table {
     pub(super) fn replace_with(&self, rebuilt: Self) {
         let mut contents = self.contents.write();
         *contents = rebuilt.contents.into_inner();
-        *self.page_cache.lock() = PageCache::default();
+        self.page_cache.lock().clear();
         self.generation.store((self.generation.load(Ordering::SeqCst) | 1) + 1, Ordering::SeqCst);
     }
 

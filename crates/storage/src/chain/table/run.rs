@@ -2,11 +2,12 @@
 //!
 //! A lookup has no other source for an entry, so a second copy of every page, its *mirror*, follows the tree.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use cassowary_types::{Root, TreeHash};
+use hashlink::LruCache;
 use parking_lot::Mutex;
 
 use super::key::Key;
@@ -19,7 +20,7 @@ use crate::disk::BLOCK_BYTES;
 pub const RUN_PREFIX: &str = "index-";
 /// A page ends with the entry that reaches this length.
 const PAGE_TARGET_BYTES: usize = 8 * 1024;
-const MAX_CACHED_PAGE_COUNT: usize = 256;
+pub(super) const MAX_CACHED_PAGE_COUNT: usize = 256;
 /// Between the tree and the mirrors, so that no disk block holds both copies of a page.
 const MIRROR_GAP_BYTES: u64 = BLOCK_BYTES as u64;
 const TOMBSTONE_LENGTH: u32 = u32::MAX;
@@ -48,11 +49,7 @@ pub(super) struct Run {
 }
 
 /// The most recently read pages, by run number and offset.
-#[derive(Default)]
-pub(super) struct PageCache {
-    pages: BTreeMap<(u64, u64), Page>,
-    read_order: VecDeque<(u64, u64)>,
-}
+pub(super) type PageCache = LruCache<(u64, u64), Page>;
 
 fn get_run_name(number: u64) -> String {
     format!("{RUN_PREFIX}{number:012}")
@@ -128,19 +125,14 @@ impl Run {
 
     fn load_page(&self, offset: u64, cache: &Mutex<PageCache>) -> Result<Page, StorageError> {
         let id = (self.layout.number, offset);
-        if let Some(page) = cache.lock().pages.get(&id) {
+        if let Some(page) = cache.lock().get(&id) {
             return Ok(page.clone());
         }
         metrics::counter!("cassowary_chain_index_page_reads_total").increment(1);
         let page = Page::from_iter(self.read_page(offset)?);
         let last_value = page.last().and_then(|entry| entry.1.as_ref());
         if last_value.is_none_or(|value| value.len() <= PAGE_TARGET_BYTES) {
-            let PageCache { pages, read_order } = &mut *cache.lock();
-            if read_order.len() == MAX_CACHED_PAGE_COUNT {
-                read_order.pop_front().and_then(|oldest_id| pages.remove(&oldest_id));
-            }
-            pages.insert(id, page.clone());
-            read_order.push_back(id);
+            cache.lock().insert(id, page.clone());
         }
         Ok(page)
     }
