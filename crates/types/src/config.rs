@@ -59,6 +59,10 @@ pub enum ConfigError {
     GenesisTime(u64),
     #[error("cannot read the schedule {path}: {cause}")]
     ReadSchedule { path: PathBuf, cause: std::io::Error },
+    #[error(
+        "the schedule {0} has 0 bytes; copy it again, or delete it if the network has no upgrade"
+    )]
+    EmptySchedule(PathBuf),
     #[error("invalid schedule {path}: {cause}")]
     ParseSchedule { path: PathBuf, cause: Box<toml::de::Error> },
     #[error("{name} is {actual} in the network file, but the chain commits to {expected}")]
@@ -97,7 +101,12 @@ impl NetworkConfig {
             .map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let mut config: Self = toml::from_str(&text)
             .map_err(|cause| ConfigError::Parse { path: path.into(), cause: cause.into() })?;
-        config.schedule = Schedule::load(&path.with_file_name(SCHEDULE_FILE))?;
+        let path = path.with_file_name(SCHEDULE_FILE);
+        // A failed copy leaves such a file, with which the node would miss the upgrades.
+        if path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            return Err(ConfigError::EmptySchedule(path));
+        }
+        config.schedule = Schedule::load(&path)?;
         config.validate()?;
         Ok(config)
     }
@@ -110,10 +119,12 @@ impl NetworkConfig {
             return Err(ConfigError::SlotDuration(self.slot_duration_ms));
         }
         // A larger value is a time in milliseconds, or after the year 5000.
-        if self.genesis_time > 100_000_000_000 {
-            return Err(ConfigError::GenesisTime(self.genesis_time));
+        let upgrades = self.schedule.get_upgrades().iter();
+        let times = upgrades.filter_map(|upgrade| upgrade.parameters.get("genesis_time").copied());
+        match times.chain([self.genesis_time]).find(|time| *time > 100_000_000_000) {
+            Some(time) => Err(ConfigError::GenesisTime(time)),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// Fails unless a state of `epoch` on this network has `rules`.

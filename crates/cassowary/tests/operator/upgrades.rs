@@ -90,3 +90,22 @@ async fn old_genesis_needs_consent_once_although_finality_stalls() {
     std::fs::remove_file(workspace.get_path("node-0/trust.json")).unwrap();
     assert!(workspace.run_to_failure(NODE).await.contains("ended with epoch 11"));
 }
+
+#[tokio::test]
+async fn schedule_without_bytes_or_with_a_time_in_milliseconds_is_refused() {
+    let workspace = create_workspace(0, "--chain-version 1").await;
+    workspace.run_to_success(&format!("{SCHEDULE} --epoch 256")).await;
+    let path = workspace.get_path("net/upgrades.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    for (text, expected) in [
+        (
+            text.replace("genesis_time = ", "genesis_time = 100"),
+            "expected seconds since the Unix epoch",
+        ),
+        (String::new(), "upgrades.toml has 0 bytes"),
+    ] {
+        std::fs::write(&path, text).unwrap();
+        let log = workspace.run_to_failure(NODE).await;
+        assert!(log.contains(expected), "{log}");
+    }
+}
