@@ -94,11 +94,11 @@ pub async fn submit_envelope(
             Format::Json => decode_body::<SignedExecutionPayloadEnvelope>(body, format)?.1,
         };
         let envelope = SignedExecutionPayloadEnvelope::decode_prefix(&body)?;
-        let novelty = check_envelope(server, &envelope, body)?;
+        let status = check_envelope(server, &envelope, body)?;
         if level == Some(EQUIVOCATION_LEVEL) {
             check_sole_proposal(server, envelope.message.beacon_block_root)?;
         }
-        Ok(novelty)
+        Ok(status)
     };
     let build_query = |body, reply| Query::SubmitPayload { topic: Topic::Payload, body, reply };
     submit_message(server, &account, request, MAX_ENVELOPE_BODY_BYTES, check_envelope, build_query)
@@ -106,13 +106,13 @@ pub async fn submit_envelope(
 }
 
 /// Whether a valid message needs the head thread.
-pub(super) enum Novelty {
+pub(super) enum SubmissionStatus {
     /// Holds the message in SSZ.
     New(Bytes),
     Known,
 }
 
-fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<Novelty> {
+fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<SubmissionStatus> {
     let (bid, body) = decode_body::<SignedExecutionPayloadBid>(body, format)?;
     let snapshot = server.require_snapshot()?;
     let builder_index = bid.message.builder_index;
@@ -129,7 +129,7 @@ fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<Novelty>
         let result = check_bid_funds(state, &bid.message);
         result.map_err(|error| ApiError::BadRequest(format!("the bid is not covered: {error}")))?;
     }
-    Ok(Novelty::New(body))
+    Ok(SubmissionStatus::New(body))
 }
 
 /// Returns the bid of the block `root`, and the key that signs its payload.
@@ -159,7 +159,7 @@ fn check_envelope(
     server: &Server,
     envelope: &SignedExecutionPayloadEnvelope,
     body: Bytes,
-) -> ApiResult<Novelty> {
+) -> ApiResult<SubmissionStatus> {
     let root = envelope.message.beacon_block_root;
     let (bid, signer) = read_bid_and_signer(server, root)?;
     let hash = PayloadHeader::from_envelope_bytes(&body).and_then(|it| it.compute_payload_hash());
@@ -169,7 +169,11 @@ fn check_envelope(
     result.map_err(|error| ApiError::BadRequest(error.to_string()))?;
     let store = &server.chain_store;
     let is_archived = store.get_slot_and_parent(root).is_none();
-    Ok(if is_archived || store.has_payload(root) { Novelty::Known } else { Novelty::New(body) })
+    Ok(if is_archived || store.has_payload(root) {
+        SubmissionStatus::Known
+    } else {
+        SubmissionStatus::New(body)
+    })
 }
 
 /// Fails if the node holds another block of the slot and proposer of the block `root`.
@@ -190,7 +194,7 @@ fn check_sole_proposal(server: &Server, root: Root) -> ApiResult<()> {
 }
 
 pub(super) async fn submit_message<
-    Check: FnOnce(&Server, Bytes, Format) -> ApiResult<Novelty> + Send + 'static,
+    Check: FnOnce(&Server, Bytes, Format) -> ApiResult<SubmissionStatus> + Send + 'static,
 >(
     server: Arc<Server>,
     account: &Arc<Account>,
@@ -212,8 +216,8 @@ pub(super) async fn submit_message<
     // These last until the answer, which bounds the head thread's share too.
     let (result, _guards) = run_blocking((task_permit, charges, working_charge), task).await?;
     match result? {
-        Novelty::Known => Ok(()),
-        Novelty::New(body) => {
+        SubmissionStatus::Known => Ok(()),
+        SubmissionStatus::New(body) => {
             let answer = send_query(&server.queries, |reply| build_query(body, reply)).await?;
             answer.map_err(ApiError::BadRequest)
         }
