@@ -1,5 +1,5 @@
 //! The three files of a record. Each holds a copy: a frame with the record's *table*, which seldom changes and
-//! is written only then, a frame with the record, and a stamp.
+//! is written only then, a frame with the record, and a file identity.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -7,8 +7,8 @@ use std::sync::Arc;
 use cassowary_types::{Decode, Encode, Root};
 use parking_lot::Mutex;
 
+use super::file_identity::FileIdentity;
 use super::frame::{HEADER_BYTES, read_frame, write_frame};
-use super::stamp::Stamp;
 use crate::{Disk, DiskFile, FileMetadata, StorageError};
 
 pub const COPY_COUNT: usize = 3;
@@ -47,10 +47,10 @@ pub struct StoredCopy {
     pub sequence_number: u64,
     pub table: Table,
     pub encoding: Vec<u8>,
-    /// Whether a tool has written the files, or a release without stamps.
+    /// Whether a tool has written the files, or a release without file identities.
     pub is_foreign: bool,
-    /// `None` also if the writer stopped before the stamp.
-    stamp: Option<Stamp>,
+    /// `None` also if the writer stopped before the identity.
+    identity: Option<FileIdentity>,
     metadata: FileMetadata,
 }
 
@@ -101,13 +101,13 @@ impl RecordCopies {
             files.push(Arc::new(CopyFile { file, contents: contents.into() }));
         }
         copies.sort_by_key(|(_, copy)| copy.sequence_number);
-        // A write can have begun on any copy but the newest, so the others decide only if it has no stamp.
-        let is_stamp_own =
-            copies.iter().rev().find_map(|(_, copy)| Some(copy.stamp?.is_own(copy.metadata)));
+        // A write can have begun on any copy but the newest, so the others decide only if it has no identity.
+        let is_identity_own =
+            copies.iter().rev().find_map(|(_, copy)| Some(copy.identity?.is_own(copy.metadata)));
         let (durable_index, mut newest) = copies.pop().unzip();
         if let Some((index, copy)) = durable_index.zip(newest.as_mut()) {
             // A write sets both times. They differ after a tool has set a time, the owner or the mode.
-            copy.is_foreign = is_stamp_own != Some(true)
+            copy.is_foreign = is_identity_own != Some(true)
                 || copy.metadata.change_time_ns != copy.metadata.modification_time_ns;
             // The previous process can have stopped between its write and its sync.
             files[index].file.sync()?;
@@ -157,7 +157,7 @@ impl RecordCopies {
                 write_frame(&*target.file, 0, FORMAT_VERSION, &table.bytes)?;
             }
             let end = write_frame(&*target.file, table.get_end_offset(), FORMAT_VERSION, &frame)?;
-            Stamp::write_to(&*target.file, end, sequence_number)?;
+            FileIdentity::write_to(&*target.file, end, sequence_number)?;
             target.file.sync()?;
             metrics::counter!("cassowary_signing_record_writes_total").increment(1);
             Ok(())
@@ -199,7 +199,7 @@ fn read_copy(
             .map_err(|error| StorageError::Damaged(format!("{name}: {error:?}")))?,
         _ => (0, table.checksum, contents),
     };
-    let stamp = Stamp::read_from(file, frame.end_offset, sequence_number)?;
+    let identity = FileIdentity::read_from(file, frame.end_offset, sequence_number)?;
     Ok((checksum == table.checksum).then_some(StoredCopy {
         version,
         record_id,
@@ -207,7 +207,7 @@ fn read_copy(
         table,
         encoding,
         is_foreign: true,
-        stamp,
+        identity,
         metadata,
     }))
 }

@@ -2,6 +2,7 @@
 //! it has reported, and the validators', of what they have signed. See `docs/protocol.md`.
 
 mod copies;
+mod file_identity;
 mod files;
 mod frame;
 pub mod json_file;
@@ -14,7 +15,6 @@ mod migration;
 mod node_record;
 mod record_store;
 mod slashing_protection;
-mod stamp;
 #[cfg(test)]
 mod tests;
 mod vote_bounds;

@@ -6,7 +6,7 @@ use super::rollback::{create_machine, get_trust, open_on};
 use super::*;
 
 /// Returns a directory of release 0.5.3 for the validators 0 to 4, of which 1 and 4 have voted from 4 to 6.
-fn create_old_directory(has_stamp: bool) -> MemoryDisk {
+fn create_old_directory(has_identity: bool) -> MemoryDisk {
     let disk = MemoryDisk::default();
     let groups =
         vec![((true, 6u64, 3u64), 3u32, vec![0b01101u8]), ((true, 7, 4), 2, vec![0b10010])];
@@ -14,8 +14,8 @@ fn create_old_directory(has_stamp: bool) -> MemoryDisk {
     let copy = (create_config().genesis_block_root, 9u64, record.as_ssz_bytes());
     let file = disk.open_file("signing_record.1").unwrap();
     let end_offset = frame::write_frame(&*file, 0, 2, &copy).unwrap();
-    if has_stamp {
-        stamp::Stamp::write_to(&*file, end_offset, 9).unwrap();
+    if has_identity {
+        file_identity::FileIdentity::write_to(&*file, end_offset, 9).unwrap();
     }
     let file = disk.open_file("last_current").unwrap();
     let last_current = (199u64, 198u64, Root::repeat_byte(4), vec![(0u64, 0u64); 4]);

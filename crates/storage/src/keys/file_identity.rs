@@ -1,4 +1,4 @@
-//! The stamp that follows each copy of a record. It names the file that the node wrote, so
+//! The identity that follows each copy of a record. It names the file that the node wrote, so
 //! that a start can tell that file from a copy of it. No file tool sets an inode number, a birth time
 //! or a change time. A snapshot keeps all three, so only a marker reveals it.
 
@@ -8,17 +8,17 @@ use std::time::Duration;
 use super::frame::{read_frame, write_frame};
 use crate::{DiskFile, FileMetadata};
 
-const STAMP_VERSION: u32 = 1;
-/// The write of the stamp advances the change time that the stamp stores, by this much at most.
+const FILE_IDENTITY_VERSION: u32 = 1;
+/// The write of the identity advances the change time that the identity stores, by this much at most.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(100);
 /// If every attempt is delayed, the next start takes the file for a copy, which is safe.
 const MAX_WRITE_ATTEMPT_COUNT: usize = 4;
 
-/// The `Stamp::state` of a copy, in releases up to 0.5.3. Later ones keep that flag in the record.
+/// The `FileIdentity::state` of a copy, in releases up to 0.5.3. Later ones keep that flag in the record.
 const COPIED_STATE: u8 = 1;
 
 #[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
-pub struct Stamp {
+pub struct FileIdentity {
     /// Of the record before it.
     sequence_number: u64,
     state: u8,
@@ -28,33 +28,34 @@ pub struct Stamp {
     write_time_ns: u64,
 }
 
-impl Stamp {
-    /// Returns the stamp at `offset` if it belongs to the record with `sequence_number`.
+impl FileIdentity {
+    /// Returns the identity at `offset` if it belongs to the record with `sequence_number`.
     pub fn read_from(
         file: &dyn DiskFile,
         offset: u64,
         sequence_number: u64,
     ) -> io::Result<Option<Self>> {
-        let stamp = read_frame(file, offset)?.map(|it| it.decode_value("stamp", STAMP_VERSION));
-        Ok(stamp.and_then(Result::ok).filter(|it: &Self| it.sequence_number == sequence_number))
+        let identity =
+            read_frame(file, offset)?.map(|it| it.decode_value("identity", FILE_IDENTITY_VERSION));
+        Ok(identity.and_then(Result::ok).filter(|it: &Self| it.sequence_number == sequence_number))
     }
 
-    /// Writes the stamp of `file`, whose record has just been written and ends at `offset`.
+    /// Writes the identity of `file`, whose record has just been written and ends at `offset`.
     pub fn write_to(file: &dyn DiskFile, offset: u64, sequence_number: u64) -> io::Result<()> {
         let mut metadata = file.get_metadata()?;
         for _ in 0..MAX_WRITE_ATTEMPT_COUNT {
             let FileMetadata { inode, birth_time_ns, change_time_ns: write_time_ns, .. } = metadata;
-            let stamp = Self { sequence_number, state: 0, inode, birth_time_ns, write_time_ns };
-            write_frame(file, offset, STAMP_VERSION, &stamp)?;
+            let identity = Self { sequence_number, state: 0, inode, birth_time_ns, write_time_ns };
+            write_frame(file, offset, FILE_IDENTITY_VERSION, &identity)?;
             metadata = file.get_metadata()?;
-            if stamp.is_own(metadata) {
+            if identity.is_own(metadata) {
                 break;
             }
         }
         Ok(())
     }
 
-    /// Returns whether the file with `metadata` is the one that the stamp was written to. A power loss can leave a
+    /// Returns whether the file with `metadata` is the one that the identity was written to. A power loss can leave a
     /// change time that is too old, which is no sign of a copy.
     pub fn is_own(self, metadata: FileMetadata) -> bool {
         let delay = metadata.change_time_ns.saturating_sub(self.write_time_ns);
