@@ -26,6 +26,31 @@ async function waitForLastPeriod(page: Page): Promise<void> {
   await page.waitForFunction(`${slot} >= ${lastPeriodStart}`);
 }
 
+async function removeFinalityOfPeriodUpdates(page: Page): Promise<void> {
+  const zeroRoot = `0x${"0".repeat(64)}`;
+  const roots = { parent_root: zeroRoot, state_root: zeroRoot, body_root: zeroRoot };
+  await page.route(/light_client\/updates/, async (route) => {
+    const response = await route.fetch();
+    if (!response.ok()) return route.fulfill({ response });
+    const json = await response.json();
+    for (const { data } of json) {
+      data.finalized_header.beacon = { slot: "0", proposer_index: "0", ...roots };
+      data.finality_branch.fill(zeroRoot);
+    }
+    await route.fulfill({ response, json });
+  });
+}
+
+async function replayOldFinalityUpdate(page: Page): Promise<void> {
+  const path = "eth/v1/beacon/light_client/updates?start_period=0&count=1";
+  const [oldUpdate] = await (await context.request.get(`${apiUrl}/${path}`)).json();
+  delete oldUpdate.data.next_sync_committee;
+  delete oldUpdate.data.next_sync_committee_branch;
+  await page.route(/finality_update/, async (route) => {
+    await route.fulfill({ response: await route.fetch(), json: oldUpdate });
+  });
+}
+
 test("follows the head from an old root, and verifies an old record", async () => {
   const page = await context.newPage();
   await page.goto(pageUrl);
@@ -132,14 +157,15 @@ test("completes a URL without a scheme, and names an invalid one", async () => {
 });
 
 test("warns while finality stays behind the head", async () => {
-  const page = await context.newPage();
-  await page.goto(pageUrl);
-  await waitForLastPeriod(page);
-  const json = await (await context.request.get(`${apiUrl}/eth/v1/beacon/light_client/finality_update`)).json();
-  await page.route(/finality_update/, (route) => route.fulfill({ json }));
-  const warning = page.getByText(/Finality is \d{3} slots behind the head/);
+  const [page, url] = [await context.newPage(), new URL(pageUrl)];
+  const checkpointUrl = `${apiUrl}/eth/v1/beacon/blocks/${lastPeriodStart - 256}/root`;
+  url.searchParams.set("root", (await (await context.request.get(checkpointUrl)).json()).data.root);
+  await removeFinalityOfPeriodUpdates(page);
+  await replayOldFinalityUpdate(page);
+  await page.goto(url.href);
+  const warning = page.getByText(/Finality is \d{3,} slots behind the head/);
   await warning.waitFor();
-  await page.unroute(/finality_update/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   await warning.waitFor({ state: "detached" });
   await page.close();
 });
@@ -156,18 +182,7 @@ test("enters the next period without a period's update", async () => {
 
 test("crosses periods whose updates finalize none of their blocks", async () => {
   const page = await context.newPage();
-  const zeroRoot = `0x${"0".repeat(64)}`;
-  const roots = { parent_root: zeroRoot, state_root: zeroRoot, body_root: zeroRoot };
-  await page.route(/light_client\/updates/, async (route) => {
-    const response = await route.fetch();
-    if (!response.ok()) return route.fulfill({ response });
-    const json = await response.json();
-    for (const { data } of json) {
-      data.finalized_header.beacon = { slot: "0", proposer_index: "0", ...roots };
-      data.finality_branch.fill(zeroRoot);
-    }
-    await route.fulfill({ response, json });
-  });
+  await removeFinalityOfPeriodUpdates(page);
   await page.goto(pageUrl);
   await waitForLastPeriod(page);
   await page.unrouteAll({ behavior: "ignoreErrors" });
@@ -212,13 +227,7 @@ test("ignores an invalid signature beside a finality update that a long fork can
   const page = await context.newPage();
   await page.goto(pageUrl);
   await waitForLastPeriod(page);
-  const path = "eth/v1/beacon/light_client/updates?start_period=0&count=1";
-  const [oldUpdate] = await (await context.request.get(`${apiUrl}/${path}`)).json();
-  delete oldUpdate.data.next_sync_committee;
-  delete oldUpdate.data.next_sync_committee_branch;
-  await page.route(/finality_update/, async (route) => {
-    await route.fulfill({ response: await route.fetch(), json: oldUpdate });
-  });
+  await replayOldFinalityUpdate(page);
   await page.waitForRequest(/finality_update/);
   await page.route(/optimistic_update/, async (route) => {
     const response = await route.fetch();

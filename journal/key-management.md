@@ -27,7 +27,7 @@ An export from a record without a matching marker, or of a suspect key, adds eve
 ## Checks
 
 - All 38 public interchange tests pass with each key in a record of its own. With a case's keys in one record, nothing forbidden is signed, and 3 permitted blocks are refused by the shared bound. `public_interchange_tests_pass` runs them from a copy named by `INTERCHANGE_TESTS`.
-- `@chainsafe/bls-keystore` and Lodestar's clients run in `interop/keys.test.ts`. The command of `ethstaker-deposit` from PyPI fails at its start for lack of its translation files, so it was not compared.
+- `@chainsafe/bls-keystore` and Lodestar's clients run in `interop/keys.test.ts`. The command of `ethstaker-deposit` 1.3.1 fails at its start: neither its wheel nor its source archive on PyPI has `intl/**/*.json`. Its keystore classes work, and `interop/test_keys.py` compares both directions with them. Its schema refuses the empty `path` that EIP-2335 prescribes for a key of unknown derivation, so the test sets one.
 - A SIGKILL at each of 20 and 32 file system calls of an import and of an export with `--remove`, injected by strace, lost no key and no history, and each rerun completed.
 - The `keystore` fuzz target found an overflow in `scrypt::Params::new`, which ran before the check of the costs.
 - Of 69 resaved forms of the three kinds of file, none was misread. Trailing spaces change a password: the error says so, and a new password may not have them.
