@@ -16,6 +16,7 @@ const PROBE_DELAYS: [Duration; 3] =
     [Duration::from_millis(20), Duration::from_millis(10), Duration::from_millis(40)];
 /// The slack that the delays of other peers can add for a peer that acknowledges at once.
 const MAX_SHARED_SLACK: Duration = Duration::from_millis(200);
+const MIN_SILENCE: Duration = Duration::from_millis(200);
 
 /// A smaller decrease of the least round trip is noise.
 const MIN_BASELINE_DECREASE: Duration = Duration::from_millis(4);
@@ -85,6 +86,12 @@ impl Path {
     pub fn count_tracked_bytes(&self) -> usize {
         let packet_count = self.sent_packet_count.saturating_sub(self.largest_acknowledged_number);
         packet_count as usize * TRACKED_PACKET_BYTES
+    }
+
+    /// Returns whether acknowledgements are long overdue. Filling the window of a peer that is cut off would
+    /// take a slow uplink from the others for seconds.
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.unacknowledged_since.is_some_and(|time| now > time + 2 * self.round_trip + MIN_SILENCE)
     }
 
     /// Reports stream data or a ping, which the peer must acknowledge.

@@ -130,8 +130,24 @@ impl Round {
     }
 
     pub fn is_settled(&self, slack: Duration, now: Instant) -> bool {
-        let is_resolved = (self.acknowledged_bytes + self.lost_bytes) * 100 >= self.data_bytes * 97;
-        (is_resolved && now >= self.settles_at) || now >= self.ends_at + MAX_FEEDBACK_DELAY + slack
+        let is_resolved = |silent_bytes: u64| {
+            (self.acknowledged_bytes + self.lost_bytes + silent_bytes) * 100 >= self.data_bytes * 97
+        };
+        (now >= self.settles_at && (is_resolved(0) || is_resolved(self.count_silent_bytes())))
+            || now >= self.ends_at + MAX_FEEDBACK_DELAY + slack
+    }
+
+    /// Returns the bytes for peers that have acknowledged nothing, if the last sample shows no queue. The uplink has
+    /// then not dropped them, so those peers are cut off, and waiting for them would only delay an increase.
+    fn count_silent_bytes(&self) -> u64 {
+        let last_sample = self.batches.iter().rev().find_map(|batch| batch.sample);
+        if last_sample.is_none_or(|(sample, _)| sample.outbound_delay >= PREDICTED_DELAYS[0]) {
+            return 0;
+        }
+        let answered = self.batches.iter().filter(|it| it.acknowledged_bytes > 0 || it.has_loss);
+        let connections = BTreeSet::from_iter(answered.map(|batch| batch.connection));
+        let silent = self.batches.iter().filter(|it| !connections.contains(&it.connection));
+        silent.map(|batch| batch.sent_bytes as u64).sum()
     }
 
     /// In bytes a second.

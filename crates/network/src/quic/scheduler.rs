@@ -155,7 +155,8 @@ impl Connection {
     /// Returns when `queue` may send, or `None` if it has no data or waits for acknowledgements.
     fn get_ready_time(&self, queue: Queue, now: Instant) -> Option<Instant> {
         let is_windowed = self.is_windowed(queue, now);
-        let has_window = !is_windowed || self.count_window_packets(queue) > 0;
+        let has_window =
+            !is_windowed || (self.count_window_packets(queue) > 0 && !self.path.is_silent(now));
         let has_packets =
             self.flush_queue == Some(queue) || (self.sender.has_data(queue) && has_window);
         // Repair passes the history that has used up the pacer or the window.
@@ -258,7 +259,7 @@ impl Transport {
             let paced_count = connection.pacer.count_bytes(BULK_QUANTUM_DURATION) / PACKET_BYTES;
             // A batch wakes the peer once, so it costs little more than one packet.
             let batch_count = (window.get_bytes() as usize / PACKET_BYTES / MIN_BATCHES_PER_WINDOW)
-                .clamp(1, MAX_PACKETS_PER_WAKEUP);
+                .clamp(1, window.get_max_batch_packets());
             quantum = quantum.min(paced_count.max(batch_count));
         }
         if connection.flush_queue == Some(queue) && queue != Queue::Urgent {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use super::controller::Outcome;
 use super::delay::DelaySample;
-use crate::limits::{MAX_CONGESTION_WINDOW_BYTES, PACKET_BYTES};
+use crate::limits::{MAX_CONGESTION_WINDOW_BYTES, MAX_PACKETS_PER_WAKEUP, PACKET_BYTES};
 
 const INITIAL_BYTES: f64 = 128.0 * 1024.0;
 const MIN_BYTES: f64 = 4.0 * PACKET_BYTES as f64;
@@ -31,6 +31,8 @@ const PROBE_DELAY: Duration = Duration::from_millis(2);
 const MAX_PROBE_DELAY: Duration = Duration::from_millis(24);
 /// A round that uses less of the window says nothing about it.
 const MIN_USED_SHARE: f64 = 0.3;
+/// A round that uses less of the window has run out of data.
+const MIN_FULL_SHARE: f64 = 0.9;
 const MAX_DECREASE: f64 = 0.35;
 /// Hosts' scheduling delays dominate shorter round trips.
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(1);
@@ -109,9 +111,19 @@ impl Window {
         self.bytes as u64
     }
 
+    /// During a `Suspension`, a batch would be a large part of the queue that the window keeps short.
+    pub fn get_max_batch_packets(&self) -> usize {
+        if self.suspension.is_some() { 1 } else { MAX_PACKETS_PER_WAKEUP }
+    }
+
     /// Returns the bytes a second that spread the window over a round trip.
     pub fn get_pacing_rate(&self, min_round_trip: Duration) -> f64 {
-        let gain = if self.growth == 1.0 { 2.0 } else { 1.15 };
+        let gain = match self.suspension {
+            // After a pause, no acknowledgements hold the first window back, and any gain would queue.
+            Some(_) => 1.0,
+            None if self.growth == 1.0 => 2.0,
+            None => 1.15,
+        };
         gain * self.bytes / min_round_trip.max(MIN_ROUND_TRIP / 10).as_secs_f64()
     }
 
@@ -199,10 +211,17 @@ impl Window {
             }
         }
         self.tcp_bytes = self.tcp_bytes.min(MAX_CONGESTION_WINDOW_BYTES as f64);
-        if is_used && round.min_delay > TARGET_DELAY {
-            let rate = previous_bytes.min(round.acknowledged_bytes)
-                / (round_trip + round.min_delay).as_secs_f64();
-            self.update_suspension(rate, round.min_delay, now);
+        // A round with a pause between two responses has a low rate without any competing flow.
+        let min_share = if self.suspension.is_some() { MIN_FULL_SHARE } else { MIN_USED_SHARE };
+        if sent_bytes >= previous_bytes * min_share && round.min_delay > TARGET_DELAY {
+            let byte_count = previous_bytes.min(round.acknowledged_bytes);
+            let min_duration = round_trip + round.min_delay;
+            let durations = [min_duration.max(now - round.started_at), min_duration];
+            self.update_suspension(
+                durations.map(|it| byte_count / it.as_secs_f64()),
+                round.min_delay,
+                now,
+            );
         }
         let min_bytes = if self.suspension.is_some() { MIN_BYTES } else { self.tcp_bytes };
         self.bytes = self.bytes.clamp(min_bytes, MAX_CONGESTION_WINDOW_BYTES as f64);
@@ -211,11 +230,11 @@ impl Window {
         }
     }
 
-    /// A round has delivered `rate` bytes a second behind a queue of `delay`.
-    fn update_suspension(&mut self, rate: f64, delay: Duration, now: Instant) {
+    /// A round has delivered from `rate` to `max_rate` bytes a second, behind a queue of `delay`.
+    fn update_suspension(&mut self, [rate, max_rate]: [f64; 2], delay: Duration, now: Instant) {
         match &mut self.suspension {
             Some(Suspension { peak_rate })
-                if self.is_only_peer && rate >= *peak_rate * MIN_SUSPENDED_RATE_SHARE =>
+                if self.is_only_peer && max_rate >= *peak_rate * MIN_SUSPENDED_RATE_SHARE =>
             {
                 *peak_rate = peak_rate.max(rate);
             }
@@ -226,7 +245,7 @@ impl Window {
             }
             None if self.is_only_peer
                 // On a slow link, even the smallest window causes a long delay.
- && delay.saturating_sub(2 * TARGET_DELAY).as_secs_f64() * rate > MIN_BYTES
+                && delay.saturating_sub(2 * TARGET_DELAY).as_secs_f64() * rate > MIN_BYTES
                 && self.bytes < self.tcp_bytes
                 && now >= self.next_suspension_at =>
             {

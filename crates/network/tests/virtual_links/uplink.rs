@@ -489,24 +489,18 @@ fn measure_recovery_time(lost_count: usize) -> Duration {
     network.now - started_at
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
+/// With one request in flight, the link is idle for a round trip after each response.
+#[test]
+fn block_passes_history_to_an_only_peer_with_pauses_between_responses() {
+    check_block_to_only_peer(1_000_000, 1);
+}
 
-    /// With one request in flight, the link is idle for a round trip after each response.
-    #[test]
-    #[should_panic(expected = "a block waits behind history")]
-    fn block_passes_history_to_an_only_peer_with_pauses_between_responses() {
-        check_block_to_only_peer(1_000_000, 1);
-    }
-
-    #[test]
-    #[should_panic(expected = "lost peers delayed the recovery")]
-    fn lost_peers_do_not_delay_the_recovery_of_the_estimate() {
-        let [usual_time, time] = [0, 4].map(measure_recovery_time);
-        assert!(
-            time <= usual_time + 2 * SECOND,
-            "lost peers delayed the recovery from {usual_time:?} to {time:?}"
-        );
-    }
+#[test]
+fn lost_peers_do_not_delay_the_recovery_of_the_estimate() {
+    let [usual_time, time] = [0, 4].map(measure_recovery_time);
+    println!("recovery: {usual_time:?}, and {time:?} with lost peers");
+    assert!(
+        time <= usual_time + 2 * SECOND,
+        "lost peers delayed the recovery from {usual_time:?} to {time:?}"
+    );
 }
