@@ -583,15 +583,24 @@ fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
     assert_eq!(harness.recorder.offenses, [Offense::InvalidData]);
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the reported head has stopped")]
-    fn the_reported_head_advances_while_the_disk_stalls() {
-        assert!(stall_disk(2).check_snapshot().head.slot == 2, "the reported head has stopped");
-    }
+/// A limit of `docs/promises.md`. The other nodes report slot 2 as full, which needs both payloads.
+#[test]
+fn disk_that_resumes_after_a_stall_equals_one_that_loses_power() {
+    let [mut resumed, failed] = [(); 2].map(|()| {
+        let mut harness = stall_disk(2);
+        let ptc_vote = harness.builder.build_payload_attestation(true, 0..500);
+        harness.receive_gossip(Topic::PtcVote, &ptc_vote);
+        assert_eq!(harness.check_snapshot().head.slot, 1);
+        harness
+    });
+    assert_eq!(resumed.builder.get_head_root(), failed.builder.get_head_root());
+    (0..2).for_each(|_| resumed.run_jobs().unwrap());
+    let head = resumed.check_snapshot().head;
+    assert_eq!((head.slot, head.payload_status), (2, PayloadStatus::Full));
+    let store =
+        ChainStore::open(Arc::new(failed.chain_disk.copy_synced()), &failed.config).unwrap();
+    let parent_root = resumed.check_snapshot().head_header.parent_root;
+    assert!(!store.has_payload(parent_root) && !store.has_payload(head.root));
 }
 
 #[test]

@@ -12,6 +12,8 @@ struct MockChain {
     config: NetworkConfig,
     /// Shifts the committees that the states name, but not the keys that sign.
     committee_offset: Period,
+    /// The states name another committee for this period alone.
+    other_period: Option<Period>,
 }
 
 impl MockChain {
@@ -26,7 +28,7 @@ impl MockChain {
             boot_nodes: Vec::new(),
             schedule: Default::default(),
         };
-        Self { config, committee_offset: 0 }
+        Self { config, committee_offset: 0, other_period: None }
     }
 
     /// One key holds every seat of a period, which keeps BLS key generation short.
@@ -36,6 +38,7 @@ impl MockChain {
 
     fn build_committee(&self, period: Period) -> SyncCommittee {
         let scheme = self.config.signature_scheme;
+        let period = period + if self.other_period == Some(period) { 100 } else { 0 };
         let pubkeys = FixedVector::from_elem(
             scheme.derive_public_key(&Self::derive_key(period + self.committee_offset)),
         );
@@ -165,7 +168,8 @@ fn majority_finality_needs_over_half() {
 fn unproven_domain_admits_no_header_that_the_same_keys_signed_for_another_network() {
     let chain = MockChain::new(SignatureScheme::Bls);
     let domain = chain.config.genesis_validators_root;
-    let mut foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };
+    let mut foreign_chain =
+        MockChain { committee_offset: 7, other_period: None, config: chain.config.clone() };
     foreign_chain.config.genesis_validators_root = Root::repeat_byte(3);
     let (update, foreign_update) =
         (chain.build_update(200, 512), foreign_chain.build_update(300, 512));
@@ -300,7 +304,8 @@ fn two_thirds_supply_a_committee_without_finality_and_can_replace_it() {
 /// network with other committees.
 fn build_replayed_update() -> (Follower, LightClientUpdate) {
     let chain = MockChain::new(SignatureScheme::Bls);
-    let foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };
+    let foreign_chain =
+        MockChain { committee_offset: 7, other_period: None, config: chain.config.clone() };
     (chain.start_follower(32), foreign_chain.build_update(300, 512))
 }
 
@@ -316,7 +321,8 @@ fn finality_of_a_network_with_the_same_keys_is_refused() {
 #[test]
 fn next_period_finality_of_a_network_with_the_same_keys_is_refused() {
     let chain = MockChain::new(SignatureScheme::Bls);
-    let foreign_chain = MockChain { committee_offset: 7, config: chain.config.clone() };
+    let foreign_chain =
+        MockChain { committee_offset: 7, other_period: None, config: chain.config.clone() };
     let mut follower = chain.start_follower(32);
     let mut process = |update| {
         let result = follower.process_update(update, CURRENT_SLOT);
@@ -331,24 +337,29 @@ fn next_period_finality_of_a_network_with_the_same_keys_is_refused() {
     assert_eq!(process(omit_committee(chain.build_update(slot, 512))), (Ok(()), slot - 64));
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
+/// A limit of `docs/promises.md`. In one run, period 1 has no finality, and only half of its committee signs. In
+/// the other, that half signs an invented state, and the server withholds the update of the whole committee.
+#[test]
+fn period_without_finality_equals_a_forgery_by_half_of_the_committee() {
+    let stalled_chain = MockChain::new(SignatureScheme::StandIn);
+    let attacked_chain =
+        MockChain { other_period: Some(2), ..MockChain::new(SignatureScheme::StandIn) };
+    let build_update = |chain: &MockChain, signer_count| LightClientUpdate {
+        finalized_header: Default::default(),
+        finality_branch: Default::default(),
+        ..chain.build_update(SLOTS_PER_PERIOD + 200, signer_count)
+    };
+    let mut follower = stalled_chain.start_follower(32);
+    follower.process_update(stalled_chain.build_update(200, 512), CURRENT_SLOT).unwrap();
+    let mut informed_follower = follower.clone();
 
-    /// Period 1 has no finality, and only half of its committee signs.
-    #[test]
-    #[should_panic(expected = "UnknownCommittee(2)")]
-    fn follower_stops_after_a_period_without_finality() {
-        let chain = MockChain::new(SignatureScheme::StandIn);
-        let mut follower = chain.start_follower(32);
-        follower.process_update(chain.build_update(200, 512), CURRENT_SLOT).unwrap();
-        let update = LightClientUpdate {
-            finalized_header: Default::default(),
-            finality_branch: Default::default(),
-            ..chain.build_update(SLOTS_PER_PERIOD + 200, 256)
-        };
-        follower.process_update(update, CURRENT_SLOT).unwrap();
-        let update = chain.build_update(2 * SLOTS_PER_PERIOD + 200, 512);
-        follower.process_update(update, CURRENT_SLOT).unwrap();
-    }
+    let (served, withheld) =
+        (build_update(&stalled_chain, 256), build_update(&attacked_chain, 512));
+    assert_ne!(served.next_sync_committee, withheld.next_sync_committee);
+    informed_follower.process_update(withheld, CURRENT_SLOT).unwrap();
+    assert!(informed_follower.has_committee(2));
+    follower.process_update(served, CURRENT_SLOT).unwrap();
+    let update = stalled_chain.build_update(2 * SLOTS_PER_PERIOD + 200, 512);
+    let result = follower.process_update(update, CURRENT_SLOT);
+    assert_eq!(result, Err(UpdateError::UnknownCommittee(2)));
 }
