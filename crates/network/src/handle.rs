@@ -178,6 +178,8 @@ fn create_driver(
         download_mbit_s: options.download_mbit_s,
         #[cfg(feature = "testing")]
         frame_filter: options.hooks.frame_filter.clone(),
+        #[cfg(feature = "testing")]
+        inbound_filter: options.hooks.inbound_filter.clone(),
         ..CoreConfig::new(
             options.identity_seed,
             options.genesis_root,

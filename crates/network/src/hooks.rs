@@ -58,6 +58,8 @@ pub type SharedDatagramHook = Arc<Mutex<dyn DatagramHook>>;
 pub struct TestHooks {
     pub datagram_hook: Option<SharedDatagramHook>,
     pub frame_filter: Option<FrameFilter>,
+    /// Gets the received frames.
+    pub inbound_filter: Option<FrameFilter>,
 }
 
 /// The driver's side of a `DatagramHook`.

@@ -46,19 +46,21 @@ impl NetworkCore {
         self.send_relay_frame(peer, TrafficClass::Urgent, frame.encode());
     }
 
-    /// Withdraws the message `id` if its sender is banned, and returns whether it did.
-    pub(super) fn withdraw_if_banned(&mut self, id: MessageId) -> bool {
-        let is_banned = self.relay.get_sender(id).is_some_and(|it| self.manager.is_banned(it));
-        if is_banned {
+    /// Withdraws the message `id` if its sender is banned or muted, and returns whether it did.
+    pub(super) fn withdraw_if_excluded(&mut self, id: MessageId) -> bool {
+        let is_excluded =
+            |peer| self.manager.is_banned(peer) || self.relay.is_muted(peer, self.now);
+        let is_withdrawn = self.relay.get_sender(id).is_some_and(is_excluded);
+        if is_withdrawn {
             self.relay.withdraw_message(id, self.now);
             self.idle_until = self.idle_until.min(self.now);
         }
-        is_banned
+        is_withdrawn
     }
 
     pub(super) fn apply_verdict(&mut self, id: MessageId, verdict: Verdict) {
         // The validator may not have looked at it.
-        if verdict == Verdict::Ignore && self.withdraw_if_banned(id) {
+        if verdict == Verdict::Ignore && self.withdraw_if_excluded(id) {
             return;
         }
         let Some((peer, topic)) = self.relay.apply_verdict(id, verdict, self.now) else { return };
@@ -75,6 +77,11 @@ impl NetworkCore {
     }
 
     pub(super) fn handle_relay_frame(&mut self, peer: PeerId, frame: Bytes) {
+        #[cfg(feature = "testing")]
+        let Some(frame) = self.inbound_filter.iter().try_fold(frame, |frame, filter| filter(frame))
+        else {
+            return;
+        };
         match self.relay.handle_frame(peer, frame, self.now) {
             Ok(item_count) => self.charge_messages(peer, item_count),
             Err(violation) => {

@@ -73,6 +73,9 @@ pub struct CoreConfig {
     /// Turns this node into a faulty relay.
     #[cfg(feature = "testing")]
     pub frame_filter: Option<crate::FrameFilter>,
+    /// The same for received frames.
+    #[cfg(feature = "testing")]
+    pub inbound_filter: Option<crate::FrameFilter>,
 }
 
 impl CoreConfig {
@@ -102,6 +105,8 @@ impl CoreConfig {
             seed,
             #[cfg(feature = "testing")]
             frame_filter: None,
+            #[cfg(feature = "testing")]
+            inbound_filter: None,
         }
     }
 }
@@ -127,6 +132,8 @@ struct Peer {
 pub struct NetworkCore {
     #[cfg(feature = "testing")]
     frame_filter: Option<crate::FrameFilter>,
+    #[cfg(feature = "testing")]
+    inbound_filter: Option<crate::FrameFilter>,
     now: Timestamp,
     process: LocalProcess,
     transport: Transport,
@@ -182,6 +189,8 @@ impl NetworkCore {
         Self {
             #[cfg(feature = "testing")]
             frame_filter: config.frame_filter,
+            #[cfg(feature = "testing")]
+            inbound_filter: config.inbound_filter,
             now,
             process,
             transport: Transport::new(&transport_config, now),
@@ -372,7 +381,7 @@ impl NetworkCore {
         loop {
             let event = self.backlogs[channel as usize].pop_front()?;
             match get_message_id(&event) {
-                Some(id) if self.withdraw_if_banned(id) => continue,
+                Some(id) if self.withdraw_if_excluded(id) => continue,
                 Some(id) => self.relay.start_validation(id),
                 None => {}
             }
@@ -380,7 +389,7 @@ impl NetworkCore {
         }
     }
 
-    /// `poll_event` skips the gossip of banned peers, which this includes.
+    /// `poll_event` skips the gossip of banned and muted peers, which this includes.
     pub fn count_events(&self, channel: ChannelId) -> usize {
         self.backlogs[channel as usize].count_events()
     }

@@ -294,7 +294,11 @@ impl NetworkCore {
         let direction = if self.manager.is_selected(peer) { direction } else { Direction::Inbound };
         self.relay.add_peer(peer, direction, path.min_round_trip);
         self.relay.restore_failures(peer, self.manager.take_relay_failures(peer));
-        self.relay.set_reconnected(peer, self.manager.is_reconnected(peer, self.now));
+        let is_reconnected = self.manager.is_reconnected(peer, self.now);
+        self.relay.set_reconnected(peer, is_reconnected);
+        if direction == Direction::Inbound && !is_reconnected {
+            self.relay.mute_during_flood(peer, self.now);
+        }
     }
 
     pub(super) fn remove_peer(&mut self, peer: PeerId) {

@@ -7,6 +7,7 @@ mod batches;
 mod cache;
 mod collection;
 mod counters;
+mod muting;
 mod peers;
 mod repair;
 mod slack;
@@ -121,6 +122,8 @@ pub struct Relay {
     slack: Duration,
     /// The slack of stripes, which leaves out the queues of the peers' links.
     shard_slack: Duration,
+    /// Until then, new inbound peers start muted.
+    flood_ends_at: Timestamp,
     next_heartbeat_at: Timestamp,
     next_review_at: Timestamp,
     actions: VecDeque<RelayAction>,
@@ -150,6 +153,7 @@ impl Relay {
             repair: Repair::default(),
             slack: Duration::ZERO,
             shard_slack: Duration::ZERO,
+            flood_ends_at: now,
             // The core's tick starts now too, so both share their wake-ups.
             next_heartbeat_at: now,
             next_review_at: now + phase,
@@ -344,6 +348,7 @@ impl Relay {
                     self.accept_message(topic, candidate, now);
                 }
             }
+            (Verdict::Ignore, ..) => self.record_waste(peer, topic, now),
             _ => {}
         }
         self.count_verdict(class, now);
@@ -364,6 +369,9 @@ impl Relay {
         }
         let frame = Frame::decode(bytes.clone()).ok_or(Violation::MalformedFrame)?;
         let item_count = frame.count_items();
+        if let Some(count) = self.drop_if_muted(peer, (&frame, bytes.len()), now) {
+            return Ok(item_count.max(count));
+        }
         self.counters.received_frames[usize::from(bytes[0])].increment(1);
         match frame {
             Frame::Interest { sequence, subscribed, pushed, collector } => {

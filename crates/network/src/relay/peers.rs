@@ -14,6 +14,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Relay;
 use super::collection::CollectorRoute;
+use super::muting::Muting;
 use super::wire::{Frame, TopicMask, get_topic_mask};
 use crate::Direction;
 
@@ -56,6 +57,7 @@ pub struct RelayFailures {
     parent_backoff: Backoff,
     silent: TopicMask,
     provider_backoff: Backoff,
+    muting: Muting,
 }
 
 pub(super) struct Peer {
@@ -85,6 +87,7 @@ pub(super) struct Peer {
     /// The topics that the peer failed to provide, until `provider_backoff` is due.
     silent: TopicMask,
     provider_backoff: Backoff,
+    pub muting: Muting,
     preferred: Preference,
     is_reconnected: bool,
     /// Random. Of equal peers, the lowest are providers.
@@ -140,6 +143,7 @@ impl Relay {
             penalty: 0,
             silent: 0,
             provider_backoff: Backoff::default(),
+            muting: Muting::default(),
             preferred: Preference::default(),
             is_reconnected: false,
             rank: self.random.random(),
@@ -155,11 +159,11 @@ impl Relay {
 
     pub fn remove_peer(&mut self, id: PeerId) -> Option<RelayFailures> {
         let index = self.peer_indices.remove(&id)?;
-        let Peer { penalty, parent_backoff, silent, provider_backoff, .. } =
+        let Peer { penalty, parent_backoff, silent, provider_backoff, muting, .. } =
             self.peers.remove(&index)?;
         self.is_selection_due = true;
         self.remove_stripe_peer(index);
-        Some(RelayFailures { penalty, parent_backoff, silent, provider_backoff })
+        Some(RelayFailures { penalty, parent_backoff, silent, provider_backoff, muting })
     }
 
     /// Applies what `remove_peer` returned for the previous connection to `id`.
@@ -167,6 +171,7 @@ impl Relay {
         if let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) {
             (peer.penalty, peer.parent_backoff) = (failures.penalty, failures.parent_backoff);
             (peer.silent, peer.provider_backoff) = (failures.silent, failures.provider_backoff);
+            peer.muting = failures.muting;
         }
     }
 
@@ -267,7 +272,8 @@ impl Relay {
                 _ if group >> MAX_SUBNET_COUNT != 0 => VOTE_PROVIDER_COUNTS,
                 _ => SUBNET_PROVIDER_COUNTS,
             };
-            let candidates = self.peers.iter().filter(|(_, peer)| peer.subscribed & group != 0);
+            let candidates = (self.peers.iter())
+                .filter(|(_, peer)| peer.subscribed & group != 0 && !peer.muting.is_muted(now));
             let mut candidates: Vec<_> = candidates.collect();
             let mut select = |count: usize, get_cost: &dyn Fn(&Peer) -> Option<u8>| {
                 candidates.sort_by_key(|(_, peer)| {
@@ -299,9 +305,10 @@ impl Relay {
                 select(1 - preferred_count, &get_near_cost);
             }
         }
-        let (subscribed, slot_duration) = (self.subscribed, self.config.slot_duration);
+        let slot_duration = self.config.slot_duration;
         let mut frames = Vec::new();
         for (index, peer) in &mut self.peers {
+            let subscribed = if peer.muting.is_muted(now) { 0 } else { self.subscribed };
             let pushed = provided.get(index).copied().unwrap_or(0);
             let collector = peer
                 .select_offered_route(peer.notified.unwrap_or_default().1, self.collection.route);

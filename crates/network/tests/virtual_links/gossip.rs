@@ -1,9 +1,12 @@
 //! Gossip that waits for a busy consumer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cassowary_links::AccessLink;
-use cassowary_network::ChannelId;
 use cassowary_network::limits::MAX_UNVALIDATED_MESSAGES;
+use cassowary_network::relay::Frame;
+use cassowary_network::{ChannelId, CoreConfig, FrameFilter};
 use cassowary_types::p2p::*;
 
 use crate::harness::*;
@@ -68,4 +71,68 @@ fn banned_peer_loses_its_waiting_messages_and_hides_no_copy_of_another_peer() {
     let messages = std::iter::from_fn(|| poll_message(&mut network));
     let expected = bodies[1..4].iter().map(|body| (get_peer(2), Bytes::from(*body)));
     assert_eq!(Vec::from_iter(messages.map(|it| (it.1, it.2))), Vec::from_iter(expected));
+}
+
+/// Ignores each waiting message of node 0, and returns their senders.
+fn ignore_messages(network: &mut TestNetwork) -> Vec<PeerId> {
+    let ignore_message = || {
+        let (id, peer, _) = poll_message(network)?;
+        let command = NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore };
+        network.send_command(0, ChannelId::Live, command);
+        Some(peer)
+    };
+    Vec::from_iter(std::iter::from_fn(ignore_message))
+}
+
+fn list_bodies(prefix: &str, count: usize) -> Vec<String> {
+    Vec::from_iter((0..count).map(|index| format!("{prefix} {index}")))
+}
+
+#[test]
+fn peer_with_many_ignored_blocks_is_muted_for_a_time_and_still_answers_requests() {
+    let mut network = connect_to_stopped_consumer(2);
+    publish_messages(&mut network, 1, Topic::Block, list_bodies("flood", 1000));
+    publish_messages(&mut network, 2, Topic::Block, list_bodies("honest", 30));
+    let senders = ignore_messages(&mut network);
+    let counts = [1, 2].map(|index| senders.iter().filter(|it| **it == get_peer(index)).count());
+    assert_eq!(counts, [33, 30]);
+
+    network.run_for(SECOND);
+    publish_messages(&mut network, 1, Topic::Block, ["muted"]);
+    assert_eq!(ignore_messages(&mut network), []);
+    network.nodes[0].is_consumer_stopped = false;
+    let request = create_request(0, 1, Service::Chain, 1000);
+    assert_eq!(network.run_request(0, ChannelId::Live, request).0, Ok(1000));
+    network.run_for(3 * SLOT_DURATION);
+    network.nodes[0].is_consumer_stopped = true;
+    publish_messages(&mut network, 1, Topic::Block, ["unmuted"]);
+    assert_eq!(ignore_messages(&mut network), [get_peer(1)]);
+}
+
+#[test]
+fn peer_that_ignores_its_muting_is_disconnected_and_its_next_identity_starts_muted() {
+    let mut network = connect_to_stopped_consumer(1);
+    let inbound_filter: FrameFilter = Arc::new(|bytes| match Frame::decode(bytes.clone()) {
+        Some(Frame::Interest { sequence, pushed, collector, .. }) => {
+            Some(Frame::Interest { sequence, subscribed: u128::MAX, pushed, collector }.encode())
+        }
+        _ => Some(bytes),
+    });
+    for (identity_byte, expected_count) in [(100, 33), (101, 0)] {
+        let config = CoreConfig {
+            identity_seed: [identity_byte; 32],
+            seed: identity_byte.into(),
+            advertised_address: None,
+            inbound_filter: Some(inbound_filter.clone()),
+            ..create_config(1)
+        };
+        network.restart_node(1, config);
+        network.run_for(2 * SECOND);
+        assert_eq!(network.count_peers(1), 1);
+        let prefix = identity_byte.to_string();
+        publish_messages(&mut network, 1, Topic::Block, list_bodies(&prefix, 100));
+        assert_eq!(ignore_messages(&mut network).len(), expected_count);
+        publish_messages(&mut network, 1, Topic::Block, [vec![identity_byte; 300_000]]);
+        assert_eq!(network.count_peers(1), 0);
+    }
 }

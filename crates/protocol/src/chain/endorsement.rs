@@ -102,7 +102,7 @@ impl Chain {
         let state = self.get_finalized_anchor().state.clone();
         let block_weight =
             state.compute_total_vote_weight() / (SLOTS_PER_EPOCH * ENDORSED_BLOCKS_PER_SLOT);
-        let mut first_unused_epochs = self.surplus.endorsements.first_unused_epochs.clone();
+        let mut first_unused_epochs = self.endorsements.first_unused_epochs.clone();
         first_unused_epochs.resize(state.get_validator_count(), 0);
         let (mut weight, mut endorsed_count, mut undo_log) = (0, 0, Vec::new());
         let mut endorsers = BTreeSet::new();
@@ -132,7 +132,7 @@ impl Chain {
             for (signer, epoch) in undo_log.into_iter().rev() {
                 first_unused_epochs[signer] = epoch;
             }
-            let endorsements = &mut self.surplus.endorsements;
+            let endorsements = &mut self.endorsements;
             endorsements.first_unused_epochs = first_unused_epochs;
             roots[..endorsed_count].iter().for_each(|root| endorsements.roots.insert(*root, ()));
             let clock_epoch = get_epoch(self.states.get_current_slot());

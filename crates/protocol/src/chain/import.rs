@@ -18,6 +18,7 @@ use super::limits::{
     STORED_STATE_INTERVAL,
 };
 use super::states::Origin;
+use super::surplus::Cost;
 use super::{
     BlockImport, Chain, ChainEvent, IgnoreReason, ImportOutcome, InvalidReason, LookupError,
     SyncMode,
@@ -59,15 +60,27 @@ impl Chain {
     }
 
     /// Verifies and stores `block` and adds it to fork choice, without an fsync. It needs the
-    /// parent block but not its payload. `is_requested` says that a vote, a child or a peer's
-    /// status named the block.
+    /// parent block but not its payload. `is_requested` says that the block is on the chain of a
+    /// peer's head, or is this node's own.
     pub fn import_block(
         &mut self,
         block: Arc<SignedBeaconBlock>,
         current_slot: Slot,
         is_requested: bool,
     ) -> Result<BlockImport, StorageError> {
+        let origin = if is_requested { Origin::Requested } else { Origin::Gossip };
+        self.import_block_from(block, current_slot, (origin, is_requested))
+    }
+
+    /// Like `import_block`. `is_named` says that a vote or a child names the block.
+    pub(crate) fn import_block_from(
+        &mut self,
+        block: Arc<SignedBeaconBlock>,
+        current_slot: Slot,
+        (origin, is_named): (Origin, bool),
+    ) -> Result<BlockImport, StorageError> {
         self.states.set_current_slot(current_slot);
+        self.surplus.refill_until(current_slot);
         let verified = self.verified_blocks.pop_front().filter(|it| Arc::ptr_eq(&it.block, &block));
         let (header, post_state) = match verified {
             Some(verified) => (verified.header, Some(verified.post_state)),
@@ -79,24 +92,25 @@ impl Chain {
         let root = header.tree_hash_root();
         self.replace_damaged_block(root, &block)?;
         let signed_header = SignedBeaconBlockHeader { message: header, signature: block.signature };
-        let is_requested = is_requested || self.fork_choice.is_root_awaited(root);
+        let is_named = is_named || self.fork_choice.is_root_awaited(root);
+        let origin = if origin == Origin::Gossip && is_named { Origin::Fork } else { origin };
         let signature = post_state.is_none().then_some(&block.signature);
-        let outcome = match self.check_header(root, &header, signature, current_slot, is_requested)
-        {
-            Err(outcome) => outcome,
-            Ok(()) if !self.is_surplus(root, &header) => {
-                self.apply_and_hold(root, &block, post_state, current_slot, is_requested)?
-            }
-            Ok(()) if self.surplus.has_capacity(current_slot, is_requested) => {
-                let outcome =
-                    self.apply_and_hold(root, &block, post_state, current_slot, is_requested)?;
-                if outcome == ImportOutcome::Imported {
-                    self.surplus.charge_block();
+        let outcome =
+            match self.check_header(root, &header, signature, current_slot, (origin, is_named)) {
+                Err(outcome) => outcome,
+                Ok(Cost { is_surplus, is_fork_work }) => {
+                    let is_requested = origin == Origin::Fork && !is_fork_work;
+                    let origin = if is_requested { Origin::Requested } else { origin };
+                    let outcome = self.run_with_fork_budget(is_fork_work, |chain| {
+                        chain.apply_and_hold(root, &block, post_state, current_slot, origin)
+                    })?;
+                    self.surplus.charge((is_surplus && outcome == ImportOutcome::Imported).into());
+                    if is_fork_work {
+                        self.states.charge_fork_block(origin);
+                    }
+                    outcome
                 }
-                outcome
-            }
-            Ok(()) => ImportOutcome::Ignored(IgnoreReason::SurplusLimit),
-        };
+            };
         metrics::counter!("cassowary_chain_blocks_total", "outcome" => outcome.get_label())
             .increment(1);
         let equivocation = match outcome {
@@ -118,7 +132,7 @@ impl Chain {
         }
         let header = block.message.compute_header();
         let root = header.tree_hash_root();
-        self.check_header(root, &header, None, current_slot, false).is_ok()
+        self.check_header(root, &header, None, current_slot, (Origin::Gossip, false)).is_ok()
             && self.verify_proposer_signatures(block, root)
     }
 
@@ -164,8 +178,8 @@ impl Chain {
         header: &BeaconBlockHeader,
         signature: Option<&Signature>,
         current_slot: Slot,
-        is_requested: bool,
-    ) -> Result<(), ImportOutcome> {
+        (origin, is_named): (Origin, bool),
+    ) -> Result<Cost, ImportOutcome> {
         if self.has_block(root) {
             return Err(ImportOutcome::Known);
         }
@@ -174,9 +188,17 @@ impl Chain {
         if header.slot <= get_start_slot(finalized.epoch) {
             return Err(ImportOutcome::Ignored(IgnoreReason::Finalized));
         }
+        let parent = self.tree.get(header.parent_root);
+        // The limits precede the signature, which is most of what a refused block would cost.
+        let cost = match parent {
+            Some(_) => self
+                .check_limits(root, header, (origin, is_named))
+                .map_err(ImportOutcome::Ignored)?,
+            None => Cost::default(),
+        };
         if signature.is_some() && self.registry.get_validator_key(header.proposer_index).is_none() {
             // Only the parent's state can tell, and anyone could make the node regenerate that.
-            if !is_requested || header.slot > current_slot || !self.has_block(header.parent_root) {
+            if !is_named || header.slot > current_slot || parent.is_none() {
                 return Err(ImportOutcome::Ignored(IgnoreReason::UnknownProposer));
             }
         } else if signature.is_some_and(|it| {
@@ -187,7 +209,7 @@ impl Chain {
         if header.slot > current_slot {
             return Err(ImportOutcome::Future);
         }
-        let Some(parent) = self.tree.get(header.parent_root) else {
+        let Some(parent) = parent else {
             return Err(match self.store.has_block(header.parent_root) {
                 true => ImportOutcome::Ignored(IgnoreReason::Finalized),
                 false => ImportOutcome::MissingParent(header.parent_root),
@@ -199,10 +221,7 @@ impl Chain {
         if self.get_checkpoint(parent.root, finalized.epoch) != Some(finalized) {
             return Err(ImportOutcome::Ignored(IgnoreReason::Finalized));
         }
-        if !is_requested && self.is_at_proposal_limit(header) {
-            return Err(ImportOutcome::Ignored(IgnoreReason::ProposalLimit));
-        }
-        Ok(())
+        Ok(cost)
     }
 
     fn apply_and_hold(
@@ -211,10 +230,9 @@ impl Chain {
         block: &Arc<SignedBeaconBlock>,
         verified_state: Option<BeaconState>,
         current_slot: Slot,
-        is_requested: bool,
+        origin: Origin,
     ) -> Result<ImportOutcome, StorageError> {
         let (slot, parent_root) = (block.message.slot, block.message.parent_root);
-        let origin = if is_requested { Origin::Requested } else { Origin::Gossip };
         let state = if let Some(state) = verified_state {
             state
         } else {

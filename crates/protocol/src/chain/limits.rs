@@ -67,10 +67,26 @@ pub const MIN_PARALLEL_BLOCK_COUNT: usize = 8;
 /// Bounds the post-states that wait for their import, and the work that an invalid block wastes.
 pub const MAX_PARALLEL_SLOTS: Slot = 160;
 
+/// The *fork budget* bounds the work for blocks and votes that no peer's head and no weight of votes calls for.
+/// Its unit is a replayed slot, about 0.5 ms. Gossip may use only the upper half, so that fetches keep up with it.
+pub const MAX_FORK_BUDGET_SLOTS: Slot = 4096;
+/// Less than half of what a follower needs for a slot.
+pub const FORK_BUDGET_SLOTS_PER_SLOT: Slot = 32;
+/// What a block is charged, with its payload and the forwarding of both.
+pub const FORK_BLOCK_SLOTS: Slot = 16;
+/// With less in the budget, a peer's other leaves are not fetched.
+pub const MIN_FORK_FETCH_SLOTS: Slot = 4 * FORK_BLOCK_SLOTS;
+/// What a relayed vote is charged unless it is usual or dense. Repair spreads those that each node has taken.
+pub const UNUSUAL_VOTE_SLOTS: Slot = 8;
+/// Of a usual vote, and of its block at that time unless that was the head.
+pub const MAX_USUAL_VOTE_AGE_SLOTS: Slot = 4;
+/// A dense vote has at least the committee divided by this, which is a quarter of a subnet.
+pub const DENSE_VOTE_DIVISOR: usize = 256;
+
 /// Blocks of one slot that are always held. Two sides of a partition need no more.
 pub const FREE_BLOCKS_PER_SLOT: usize = 2;
 /// Further blocks of a slot that are off the head's proposer schedule, or beyond a proposer's
-/// limit, draw on an allowance of this size. Gossip may use only the upper half.
+/// limit, draw on an allowance of this size.
 pub const MAX_SURPLUS_BLOCKS: u64 = 8192;
 pub const SURPLUS_BLOCKS_PER_SLOT: u64 = 2;
 /// Blocks that the votes of one slot's stake exempt from the allowance. On an honest branch of any

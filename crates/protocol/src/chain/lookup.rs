@@ -110,6 +110,10 @@ impl Chain {
         self.states.lookup_origin = origin;
     }
 
+    pub(crate) fn get_lookup_origin(&self) -> Origin {
+        self.states.lookup_origin
+    }
+
     /// Returns the shuffling of `epoch` on the chain of the held block `root`. It needs a state,
     /// and budget, only on the first call for an epoch two or more after the block's.
     pub fn get_shuffling(&mut self, root: Root, epoch: Epoch) -> Result<Shuffling, LookupError> {

@@ -46,6 +46,7 @@ use cassowary_types::{
 
 pub use self::durability::SyncMode;
 use self::durability::UnsyncedPayloads;
+use self::endorsement::Endorsements;
 pub use self::event::{ChainEvent, HeadEvent, ReorgEvent};
 pub use self::lookup::{BlockSummary, FinalityRelation, MissingPayload};
 pub use self::outcome::{
@@ -87,6 +88,7 @@ pub struct Chain {
     summary_extent: (Checkpoint, usize),
     has_lost_votes: bool,
     surplus: SurplusAllowance,
+    endorsements: Endorsements,
     /// The results of `verify_ahead`, for the next calls of `import_block`.
     verified_blocks: VecDeque<VerifiedBlock>,
     shufflings: RecentMap<(Root, Epoch), Shuffling>,

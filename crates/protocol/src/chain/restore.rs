@@ -12,7 +12,6 @@ use super::recent_map::RecentMap;
 use super::state_cache::Pin;
 use super::states::{Origin, States};
 use super::summary::SummaryRecord;
-use super::surplus::SurplusAllowance;
 use super::tree::BlockTree;
 use super::voting::start_fork_choice;
 use super::{Chain, ChainSnapshot, LookupError, OpenError};
@@ -133,7 +132,8 @@ impl Chain {
             fold_block_count: 0,
             summary_extent: (checkpoint, 0),
             has_lost_votes: false,
-            surplus: SurplusAllowance::default(),
+            surplus: Default::default(),
+            endorsements: Default::default(),
             verified_blocks: VecDeque::new(),
             shufflings: RecentMap::new("shufflings", MAX_CACHED_SHUFFLINGS),
             subnets: RecentMap::new("subnets", MAX_CACHED_SHUFFLINGS),

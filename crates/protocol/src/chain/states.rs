@@ -8,12 +8,13 @@ use cassowary_types::{NetworkConfig, Root, Slot, get_epoch};
 
 use super::LookupError;
 use super::limits::{
-    GOSSIP_REGENERATION_SLOTS, MAX_REPLACEMENT_SLOTS, MAX_UNCHARGED_GAP_SLOTS,
-    MIN_GOSSIP_REGENERATION_SLOTS, MIN_REQUESTED_REGENERATION_SLOTS,
+    FORK_BLOCK_SLOTS, GOSSIP_REGENERATION_SLOTS, MAX_FORK_BUDGET_SLOTS, MAX_REPLACEMENT_SLOTS,
+    MAX_UNCHARGED_GAP_SLOTS, MIN_GOSSIP_REGENERATION_SLOTS, MIN_REQUESTED_REGENERATION_SLOTS,
     REPLAYED_VALIDATOR_SLOTS_PER_MS, REQUESTED_REGENERATION_SLOTS, STATE_READ_COST_SLOTS,
     STORED_STATE_INTERVAL,
 };
 use super::state_cache::StateCache;
+use super::surplus::ForkBudget;
 use super::tree::BlockTree;
 
 /// Who needs a state. Separate budgets keep a gossip flood from stopping sync, and the repair of
@@ -23,6 +24,8 @@ pub enum Origin {
     /// The head, finality or a duty. Never refused.
     Local,
     Requested,
+    /// A requested block that draws on the fork budget.
+    Fork,
     RequestedVotes,
     Gossip,
 }
@@ -31,6 +34,7 @@ pub enum Origin {
 #[derive(Clone, Copy, Debug)]
 struct Budgets {
     requested: Slot,
+    forks: Slot,
     requested_votes: Slot,
     gossip: Slot,
     /// What `extend_requested_budget` can add.
@@ -59,6 +63,9 @@ pub struct States {
     full_budgets: Budgets,
     budget_slot: Slot,
     budgets: Budgets,
+    fork_budget: ForkBudget,
+    /// Whether `charge` also draws on `fork_budget`.
+    pub is_fork_work: bool,
 }
 
 /// Returns whether the middle half of the `gap` slots before `slot` has no held block.
@@ -76,7 +83,8 @@ impl Budgets {
             affordable_slots.clamp(MIN_REQUESTED_REGENERATION_SLOTS, REQUESTED_REGENERATION_SLOTS);
         let gossip =
             (affordable_slots / 8).clamp(MIN_GOSSIP_REGENERATION_SLOTS, GOSSIP_REGENERATION_SLOTS);
-        Self { requested, requested_votes: requested, gossip, extension: 8 * affordable_slots }
+        let extension = 8 * affordable_slots;
+        Self { requested, forks: requested, requested_votes: requested, gossip, extension }
     }
 }
 
@@ -97,6 +105,8 @@ impl States {
             lookup_origin: Origin::Gossip,
             full_budgets: budgets,
             budgets,
+            fork_budget: ForkBudget::default(),
+            is_fork_work: false,
         }
     }
 
@@ -113,6 +123,9 @@ impl States {
     pub fn set_current_slot(&mut self, current_slot: Slot) {
         if std::mem::replace(&mut self.budget_slot, current_slot) != current_slot {
             self.budgets = self.full_budgets;
+            self.fork_budget.refill_until(current_slot);
+            metrics::gauge!("cassowary_chain_fork_budget_slots")
+                .set(self.fork_budget.count_remaining() as f64);
             self.extended_slots = self.extended_slots.saturating_sub(self.budgets.requested);
         }
     }
@@ -264,20 +277,42 @@ impl States {
         }
     }
 
+    /// Returns the part of the fork budget that `origin` may use in this slot.
+    pub fn count_fork_budget(&self, origin: Origin) -> Slot {
+        let count = self.fork_budget.count_remaining();
+        match origin {
+            Origin::Gossip => {
+                count.saturating_sub(MAX_FORK_BUDGET_SLOTS / 2).min(self.budgets.gossip)
+            }
+            _ => count,
+        }
+    }
+
+    /// Charges a block that has been applied, or whose replay the budget has interrupted.
+    pub fn charge_fork_block(&mut self, origin: Origin) {
+        self.fork_budget.charge(FORK_BLOCK_SLOTS);
+        if origin == Origin::Gossip {
+            self.budgets.gossip = self.budgets.gossip.saturating_sub(FORK_BLOCK_SLOTS);
+        }
+    }
+
     /// Takes up to `slot_count` from the budget of `origin` and returns the amount taken.
     pub fn charge(&mut self, origin: Origin, slot_count: Slot) -> Result<Slot, LookupError> {
+        let has_fork_budget = !self.is_fork_work || self.count_fork_budget(origin) > 0;
         let budget = match origin {
             Origin::Local => return Ok(slot_count),
             Origin::Requested => &mut self.budgets.requested,
+            Origin::Fork => &mut self.budgets.forks,
             Origin::RequestedVotes => &mut self.budgets.requested_votes,
             Origin::Gossip => &mut self.budgets.gossip,
         };
-        if *budget == 0 {
+        if *budget == 0 || !has_fork_budget {
             metrics::counter!("cassowary_chain_refused_regenerations_total").increment(1);
             return Err(LookupError::RegenerationBudget);
         }
         let granted_count = slot_count.min(*budget);
         *budget -= granted_count;
+        self.fork_budget.charge(if self.is_fork_work { granted_count } else { 0 });
         Ok(granted_count)
     }
 }

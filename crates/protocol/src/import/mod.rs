@@ -21,7 +21,7 @@ use self::forwarding::Forwarding;
 pub use self::pending::MAX_PENDING_BYTES;
 use self::pending::{PendingMessage, PendingQueue};
 use self::seals::Seals;
-use crate::chain::{Chain, IgnoreReason, ImportOutcome};
+use crate::chain::{Chain, IgnoreReason, ImportOutcome, Origin};
 use crate::readiness::FutureChain;
 use crate::votes::{GossipOutcome, Pools};
 
@@ -51,13 +51,15 @@ impl Context<'_> {
 pub enum Source {
     Gossip(PeerId),
     Response(PeerId),
+    /// Blocks other than those of the peer's head, which draw on the fork budget.
+    ForkResponse(PeerId),
     Local,
 }
 
 impl Source {
     fn get_peer(self) -> Option<PeerId> {
         match self {
-            Self::Gossip(peer) | Self::Response(peer) => Some(peer),
+            Self::Gossip(peer) | Self::Response(peer) | Self::ForkResponse(peer) => Some(peer),
             Self::Local => None,
         }
     }
@@ -217,7 +219,9 @@ impl Importer {
             },
             _ => {
                 self.chain.set_read_deferral(source != Source::Local);
+                self.pools.is_relayed = matches!(source, Source::Gossip(_));
                 let result = self.import_dependent(topic, &body, context.now);
+                self.pools.is_relayed = false;
                 self.chain.set_read_deferral(false);
                 result?
             }
@@ -276,17 +280,17 @@ impl Importer {
     ) -> Result<BlockAdmission, StorageError> {
         self.pool_block_votes()?;
         let latest_slot = self.get_latest_block_slot(context.now);
-        let mut import = self.chain.import_block(block.clone(), latest_slot, has_child)?;
-        let is_exempt = match import.outcome {
-            ImportOutcome::Ignored(IgnoreReason::ProposalLimit) => {
-                self.pending.iter_for_block(import.root).next().is_some()
-            }
-            // An own block and the last of a response are within the proposal limit, and have the
-            // sync budget.
-            _ => is_over_shared_limit(&import.outcome) && !matches!(source, Source::Gossip(_)),
+        let origin = match source {
+            Source::Gossip(_) => Origin::Gossip,
+            Source::ForkResponse(_) => Origin::Fork,
+            Source::Response(_) | Source::Local => Origin::Requested,
         };
-        if is_exempt && !has_child {
-            import = self.chain.import_block(block.clone(), latest_slot, true)?;
+        let mut import =
+            self.chain.import_block_from(block.clone(), latest_slot, (origin, has_child))?;
+        if import.outcome == ImportOutcome::Ignored(IgnoreReason::ProposalLimit)
+            && self.pending.iter_for_block(import.root).next().is_some()
+        {
+            import = self.chain.import_block_from(block.clone(), latest_slot, (origin, true))?;
         }
         if let Some(slashing) = import.equivocation {
             self.pools.add_proposer_slashing(&self.chain, *slashing);

@@ -214,7 +214,11 @@ impl Claims {
                 };
                 let build_request =
                     |targets: Vec<&Leaf>| self.build_blocks_request(*targets[0], query, chain);
-                offer_items(self.block_targets.iter(), is_reserved, 1, build_request)
+                // The votes that name a block can endorse it, whereas a leaf needs the fork budget.
+                let is_affordable = chain.can_afford_fork();
+                let targets =
+                    self.block_targets.iter().filter(|it| is_affordable || it.slot == Slot::MAX);
+                offer_items(targets, is_reserved, 1, build_request)
             }
             (FetchClass::HeadPayloads, None) => {
                 let head =

@@ -409,6 +409,10 @@ impl BlockResponse {
         context: &Context,
     ) -> Result<(), Failure> {
         let mut is_past_finality = false;
+        let source = match self.fetch.class {
+            FetchClass::OtherBlocks => Source::ForkResponse(self.fetch.peer),
+            _ => Source::Response(self.fetch.peer),
+        };
         let authenticated =
             &authenticated[..authenticated.len().min(max_count).min(self.bodies.len())];
         let blocks = match authenticated {
@@ -418,7 +422,7 @@ impl BlockResponse {
         for (index, block) in blocks.iter().enumerate() {
             let next_blocks = (&blocks[index..], authenticated.get(index..).unwrap_or_default());
             importer.chain.verify_ahead(next_blocks, importer.get_latest_block_slot(context.now));
-            let (slot, source) = (block.message.slot, Source::Response(self.fetch.peer));
+            let slot = block.message.slot;
             let has_child = self.bodies.len() > 1;
             let mut import = importer.import_block(block.clone(), source, has_child, context)?;
             if import.needs_endorsement

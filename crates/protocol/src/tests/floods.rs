@@ -210,3 +210,37 @@ fn claim_of_finality_does_not_prolong_the_search() {
         assert_eq!(states, [true, true, false], "epoch {epoch}, {is_current}");
     }
 }
+
+#[test]
+fn relayed_fork_blocks_slow_to_two_a_slot_and_delay_neither_the_next_block_nor_a_peers_head() {
+    let mut harness = start_with_block();
+    let genesis_builder = ChainBuilder::new(1, VALIDATOR_COUNT);
+    let mut forks = (0_u64..).map(|number| {
+        // Each slot has its own proposer, and so its own proposal limit.
+        let (slot, graffiti) = (Some(1 + number % 64), number.tree_hash_root());
+        let options = BlockOptions { slot, graffiti, participation: 0.0, ..Default::default() };
+        genesis_builder.clone().build_block(&options).unwrap()
+    });
+    let follow_slot = |harness: &mut Harness, forks: &[BuiltBlock]| {
+        harness.advance_time(SLOT_DURATION);
+        forks.iter().for_each(|fork| harness.send_gossip(Topic::Block, &fork.block));
+        let options = BlockOptions { participation: 0.5, ..Default::default() };
+        let next = harness.builder.build_block(&options).unwrap();
+        harness.send_gossip(Topic::Block, &next.block);
+        harness.send_gossip(Topic::Payload, &next.envelope);
+        assert_eq!(harness.node.get_chain().get_head().root, next.root);
+        forks.iter().filter(|fork| harness.node.get_chain().has_block(fork.root)).count()
+    };
+    (0..60).for_each(|_| _ = follow_slot(&mut harness, &[]));
+    let flood_slot = |_| follow_slot(&mut harness, &Vec::from_iter(forks.by_ref().take(64)));
+    let counts = Vec::from_iter((0..40).map(flood_slot));
+    assert!((5..=20).contains(&counts[30..].iter().sum::<usize>()), "{counts:?}");
+
+    let options = BlockOptions { slot: Some(80), participation: 0.0, ..Default::default() };
+    let fork = genesis_builder.clone().build_block(&options).unwrap();
+    harness.send_gossip(Topic::Block, &fork.block);
+    assert!(!harness.node.get_chain().has_block(fork.root));
+    harness.send_status(0, harness.build_status(&[&fork]));
+    harness.answer_fetch(&[&fork.block]);
+    assert!(harness.node.get_chain().has_block(fork.root));
+}

@@ -60,7 +60,7 @@ use self::local_signatures::LocalSignatures;
 pub(crate) use self::local_signatures::LocalSigners;
 pub use self::nomination::{Nomination, has_challenges};
 pub use self::outcome::GossipOutcome;
-use self::outcome::{Validation, ignore_unless, reject_unless, to_outcome};
+use self::outcome::{Validation, check_limit, ignore_unless, reject_unless, to_outcome};
 pub(crate) use self::presence::MAX_SIGNER_DISTANCE;
 use self::presence::PresencePool;
 pub use self::presence::{PresenceData, PresenceMessage, is_presence};
@@ -71,7 +71,7 @@ use self::slasher::{Slasher, find_evidence};
 use self::slashings::SlashingPool;
 use self::subnet::{SubnetPool, SubnetVote};
 use self::verify::{VoteContexts, check_due, read_aggregate};
-use crate::chain::Chain;
+use crate::chain::{Chain, Origin};
 use crate::operations::Operations;
 
 #[derive(Debug, Default)]
@@ -98,6 +98,9 @@ pub struct Pools {
     digest_finalized: Checkpoint,
     /// The number of distinct votes ever added.
     vote_count: u64,
+    /// Set it while messages from the relay are handled. Their unusual votes draw on the fork budget. Repair
+    /// has no such limit, so every node gets the votes that one has taken.
+    pub(crate) is_relayed: bool,
 }
 
 impl Pools {
@@ -241,8 +244,15 @@ impl Pools {
         let (aggregate, first_counted_slot) =
             (read_aggregate(attestation)?, self.get_first_counted_slot());
         ignore_unless(!self.attestations.has_signers(data, &aggregate.signers))?;
-        let context = self.contexts.validate_data(chain, data)?;
-        let committee = chain.get_committee_within_budget(&context.shuffling, data.slot)?;
+        let is_relayed = self.is_relayed
+            || (self.verifier.is_collecting() && chain.get_lookup_origin() == Origin::Gossip);
+        let is_usual = !is_relayed || chain.is_usual_vote(data);
+        let is_fork_work = !is_usual && !chain.is_dense_vote(aggregate.signers.count_members());
+        let (context, committee) = chain.run_with_fork_budget(is_fork_work, |chain| {
+            let context = self.contexts.validate_data(chain, data)?;
+            let committee = chain.get_committee_within_budget(&context.shuffling, data.slot)?;
+            Validation::Ok((context, committee))
+        })?;
         reject_unless(attestation.fits_committee(committee.len()), "a position is too large")?;
         // Anyone can replay a valid vote that a limit drops, so the limits precede the signature.
         let insertion = self.attestations.validate(chain, context, &aggregate)?;
@@ -254,6 +264,12 @@ impl Pools {
             }
         };
         ignore_unless(!new_signers.is_empty())?;
+        let is_usual = is_usual && insertion.as_ref().is_some_and(|it| it.is_forwarded);
+        if is_relayed && !is_usual && !chain.is_dense_vote(new_signers.count_members()) {
+            // It stays out of a batch, which would verify it before the charge.
+            ignore_unless(!self.verifier.is_collecting())?;
+            check_limit(chain.charge_unusual_vote().is_ok(), "fork_budget")?;
+        }
         let is_signed = verified_shuffling_id == Some(context.shuffling.get_id())
             || self.verifier.check_signature(chain, &committee, context.signing_root, &aggregate);
         reject_unless(is_signed, "the aggregate's signature is invalid")?;

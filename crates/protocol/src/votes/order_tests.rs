@@ -385,3 +385,23 @@ fn expired_votes_count_equally_after_pruning_lowers_the_view_slot() {
         assert_equal_views(&mut nodes, &format!("fork in slot {fork_slot}"));
     }
 }
+
+#[test]
+fn relayed_votes_for_old_blocks_are_budgeted_and_repair_delivers_the_others() {
+    let (mut nodes, _, data) = create_nodes_without_payloads();
+    let mut relay_votes = |index: usize, data, positions: std::ops::Range<usize>, length: usize| {
+        let node = &mut nodes[index];
+        node.pools.is_relayed = true;
+        let outcomes = positions.step_by(length).map(|it| node.submit_vote(data, it..it + length));
+        let count = outcomes.filter(|outcome| *outcome == GossipOutcome::Accept).count();
+        node.pools.is_relayed = false;
+        count
+    };
+    assert_eq!(relay_votes(0, data[2], 0..100, 1), 16);
+    assert_eq!(relay_votes(1, data[2], 100..200, 1), 16);
+    // Dense votes for that block, and single ones for the head, are free.
+    assert_eq!(relay_votes(0, data[2], 200..1000, 8), 100);
+    assert_eq!(relay_votes(0, data[78], 1000..1100, 1), 100);
+    exchange_votes(&mut nodes, 42);
+    assert_equal_views(&mut nodes, "after the repair");
+}

@@ -166,6 +166,29 @@ fn joiner_fetches_more_forks_than_one_status_lists() {
     assert_eq!(blocks.iter().filter(is_stored).count(), blocks.len());
 }
 
+#[test]
+fn other_leaves_are_fetched_at_the_rate_of_the_fork_budget() {
+    let mut blocks = build_unfinalized_chain(100, 10);
+    let (builder, parents) = (create_builder(), blocks.clone());
+    for (parent, number) in parents[..99].iter().cycle().zip(0_u64..600) {
+        let graffiti = Root::left_padding_from(&number.to_be_bytes());
+        let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+        blocks.push(builder.fork_at(parent.state.clone()).build_block(&options).unwrap());
+    }
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(1, Behaviour::Honest);
+    let mut slots = 102..;
+    let mut count_blocks_after = |slot_count: usize| {
+        for next_slot in slots.by_ref().take(slot_count) {
+            (0..1200).for_each(|_| network.run_step());
+            network.client.importer.chain.precompute(next_slot).unwrap();
+        }
+        network.client.importer.chain.iter_blocks(0).count()
+    };
+    let (first_count, second_count) = (count_blocks_after(6), count_blocks_after(6));
+    assert!((1..=14).contains(&(second_count - first_count)), "{first_count}, {second_count}");
+}
+
 /// Returns a chain that finalizes epoch 2 and justifies epoch 5, and a losing fork that finalizes epoch 3.
 fn build_chain_with_finalizing_fork() -> (Vec<BuiltBlock>, Vec<BuiltBlock>) {
     let mut builder = create_builder();

@@ -3,9 +3,12 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use cassowary_network::{Network, NetworkChannels, NetworkOptions, PeerAddress};
+use bytes::Bytes;
+use cassowary_network::relay::Frame;
+use cassowary_network::{Network, NetworkChannels, NetworkOptions, PeerAddress, TestHooks};
 use cassowary_protocol::Node;
 use cassowary_protocol::sync::limits::MAX_RESPONSE_BYTES;
 use cassowary_protocol::sync::messages::ChainRequest;
@@ -48,6 +51,16 @@ struct FloodPeer {
     sent_bytes: u64,
 }
 
+/// Subscribes a peer to every topic, so that the flood continues after that peer has muted it.
+fn ignore_muting(bytes: Bytes) -> Option<Bytes> {
+    Some(match Frame::decode(bytes.clone()) {
+        Some(Frame::Interest { sequence, subscribed: 0, pushed, collector }) => {
+            Frame::Interest { sequence, subscribed: u128::MAX, pushed, collector }.encode()
+        }
+        _ => bytes,
+    })
+}
+
 /// Runs on the chain in `store` until the future is dropped, or until the network cannot start.
 /// `report_attack` gets each identity once it has sent something.
 pub async fn run_flood_peer(
@@ -83,6 +96,10 @@ pub async fn run_flood_peer(
             boot_nodes: options.peers.clone(),
             download_mbit_s: Some(TRICKLE_MBIT_S),
             schedule: config.schedule.clone(),
+            hooks: TestHooks {
+                inbound_filter: Some(Arc::new(ignore_muting)),
+                ..Default::default()
+            },
             ..NetworkOptions::new(
                 rand::random(),
                 config.genesis_block_root,
@@ -193,7 +210,7 @@ impl FloodPeer {
             return Ok(Vec::new());
         }
         let batch = self.source.build_batch(self.flood, self.node.get_chain_mut(), slot);
-        let publish = |(topic, body): (Topic, bytes::Bytes)| {
+        let publish = |(topic, body): (Topic, Bytes)| {
             self.sent_count += 1;
             self.sent_bytes += body.len() as u64;
             NetworkCommand::Publish { topic, body }
