@@ -134,9 +134,9 @@ impl<State> Unvalidated<State> {
         NetworkEvent::Gossip { id, peer, topic, body }
     }
 
-    /// Returns the peer that is responsible for the message `id`. A payload has none.
-    pub fn get_sender(&self, id: MessageId) -> Option<PeerId> {
-        self.messages.get(&id).filter(|it| !is_payload(it.topic)).map(|it| it.peer)
+    /// Returns the peer that is responsible for the message `id`, and its topic. A payload has none.
+    pub fn get_sender(&self, id: MessageId) -> Option<(PeerId, Topic)> {
+        self.messages.get(&id).filter(|it| !is_payload(it.topic)).map(|it| (it.peer, it.topic))
     }
 
     /// Keeps the message `id` from being displaced, which would no longer free its memory.

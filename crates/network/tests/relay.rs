@@ -359,6 +359,8 @@ fn own_queued_vote_is_sent_whatever_fills_the_cache() {
                 2 * MAX_CACHED_MESSAGE_BYTES / MAX_CACHED_MESSAGES,
                 &mut fixture.random,
             );
+            // A new connection is not muted for the ignored blocks of the last.
+            fixture.relay.add_peer(PEERS[0], Direction::Inbound, Duration::ZERO);
             fixture.send_frame(PEERS[0], Frame::Messages(vec![(Topic::Block, body)]));
             let id = fixture.run_timers().1[0].0;
             fixture.relay.apply_verdict(id, verdict, fixture.now);

@@ -48,8 +48,9 @@ impl NetworkCore {
 
     /// Withdraws the message `id` if its sender is banned or muted, and returns whether it did.
     pub(super) fn withdraw_if_excluded(&mut self, id: MessageId) -> bool {
-        let is_excluded =
-            |peer| self.manager.is_banned(peer) || self.relay.is_muted(peer, self.now);
+        let is_excluded = |(peer, topic)| {
+            self.manager.is_banned(peer) || self.relay.is_muted(peer, topic, self.now)
+        };
         let is_withdrawn = self.relay.get_sender(id).is_some_and(is_excluded);
         if is_withdrawn {
             self.relay.withdraw_message(id, self.now);

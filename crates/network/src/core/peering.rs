@@ -357,6 +357,7 @@ impl NetworkCore {
         state.message_count += message_count;
         if state.message_count > MAX_MESSAGES_PER_INTERVAL {
             self.manager.record_observation(peer, Observation::Flood, self.now);
+            self.relay.record_flood(self.now);
         }
     }
 

@@ -367,11 +367,8 @@ impl Relay {
         if bytes.first().is_some_and(|kind| usize::from(*kind) >= FRAME_KINDS.len()) {
             return Ok(1);
         }
-        let frame = Frame::decode(bytes.clone()).ok_or(Violation::MalformedFrame)?;
-        let item_count = frame.count_items();
-        if let Some(count) = self.drop_if_muted(peer, (&frame, bytes.len()), now) {
-            return Ok(item_count.max(count));
-        }
+        let mut frame = Frame::decode(bytes.clone()).ok_or(Violation::MalformedFrame)?;
+        let item_count = frame.count_items() + self.remove_muted_messages(peer, &mut frame, now);
         self.counters.received_frames[usize::from(bytes[0])].increment(1);
         match frame {
             Frame::Interest { sequence, subscribed, pushed, collector } => {

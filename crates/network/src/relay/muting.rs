@@ -7,11 +7,11 @@ use std::time::Duration;
 use cassowary_types::p2p::{PeerId, Topic};
 use cassowary_types::{Backoff, Timestamp};
 
+use super::wire::{TopicMask, get_topic_mask};
 use super::{Frame, Relay};
 
 /// The cost of ignored messages that a peer may cause in each slot, and at once. The unit is an
-/// aggregate, which takes about 30 µs. Neither the relays of a flood nor the providers of a node that is
-/// behind reach it, but in a heal.
+/// aggregate, which takes about 30 µs. An honest peer that relays a flood's fork blocks stays below it.
 const WASTE_PER_SLOT: u32 = 512;
 const MAX_WASTE_SLOTS: u32 = 4;
 /// The range of the backoff for which a peer is muted.
@@ -33,12 +33,13 @@ fn get_waste(topic: Topic) -> u32 {
 pub(super) struct Muting {
     /// The time by which `WASTE_PER_SLOT` has paid for the peer's ignored messages.
     paid_at: Timestamp,
+    topics: TopicMask,
     backoff: Backoff,
 }
 
 impl Muting {
-    pub fn is_muted(&self, now: Timestamp) -> bool {
-        !self.backoff.is_due(now)
+    pub fn get_topics(&self, now: Timestamp) -> TopicMask {
+        if self.backoff.is_due(now) { 0 } else { self.topics }
     }
 }
 
@@ -47,24 +48,30 @@ impl Relay {
         MUTE_SLOTS.map(|slot_count| self.config.slot_duration * slot_count)
     }
 
-    pub fn is_muted(&self, id: PeerId, now: Timestamp) -> bool {
-        self.peer_indices.get(&id).is_some_and(|index| self.peers[index].muting.is_muted(now))
+    fn find_muting(&mut self, id: PeerId) -> Option<&mut Muting> {
+        Some(&mut self.peers.get_mut(self.peer_indices.get(&id)?)?.muting)
+    }
+
+    pub fn is_muted(&self, id: PeerId, topic: Topic, now: Timestamp) -> bool {
+        let peer = self.peer_indices.get(&id).and_then(|index| self.peers.get(index));
+        peer.is_some_and(|peer| peer.muting.get_topics(now) & get_topic_mask(topic) != 0)
     }
 
     /// Charges `id` for an ignored message of `topic`, and mutes it beyond its allowance.
     pub(super) fn record_waste(&mut self, id: PeerId, topic: Topic, now: Timestamp) {
-        let (slot_duration, [_, max_duration]) =
-            (self.config.slot_duration, self.get_mute_durations());
-        let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) else {
-            return;
-        };
-        let paid_at = &mut peer.muting.paid_at;
+        let slot_duration = self.config.slot_duration;
+        let Some(Muting { paid_at, .. }) = self.find_muting(id) else { return };
         *paid_at = now.max(*paid_at) + slot_duration * get_waste(topic) / WASTE_PER_SLOT;
         if *paid_at > now + slot_duration * MAX_WASTE_SLOTS {
-            tracing::debug!(peer = %id, "muting a peer whose messages are ignored");
+            *paid_at = now;
+            tracing::debug!(peer = %id, ?topic, "muting a peer whose messages are ignored");
             metrics::counter!("cassowary_relay_muted_peers_total").increment(1);
-            self.flood_ends_at = now + max_duration;
-            self.mute_peer(id, now);
+            // An overloaded node ignores the aggregates of all its providers, and must still get their blocks.
+            if topic == Topic::Aggregate {
+                return self.mute_peer(id, get_topic_mask(topic), now);
+            }
+            self.record_flood(now);
+            self.mute_peer(id, TopicMask::MAX, now);
         }
     }
 
@@ -72,37 +79,49 @@ impl Relay {
     /// otherwise get a new allowance with each identity.
     pub fn mute_during_flood(&mut self, id: PeerId, now: Timestamp) {
         if now < self.flood_ends_at {
-            self.mute_peer(id, now);
+            self.mute_peer(id, TopicMask::MAX, now);
         }
     }
 
-    fn mute_peer(&mut self, id: PeerId, now: Timestamp) {
+    fn mute_peer(&mut self, id: PeerId, topics: TopicMask, now: Timestamp) {
         let [min_duration, max_duration] = self.get_mute_durations();
-        let peer = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it));
-        if let Some(Muting { backoff, .. }) =
-            peer.map(|peer| &mut peer.muting).filter(|it| !it.is_muted(now))
-        {
-            if now > backoff.get_retry_time() + max_duration {
-                backoff.reset();
-            }
-            backoff.record_failure(min_duration..=max_duration, now, &mut self.random);
-            self.is_selection_due = true;
+        let peer = self.peer_indices.get(&id).and_then(|index| self.peers.get_mut(index));
+        let Some(muting) = peer.map(|peer| &mut peer.muting) else { return };
+        muting.topics = muting.get_topics(now) | topics;
+        if now > muting.backoff.get_retry_time() + max_duration {
+            muting.backoff.reset();
         }
+        if muting.backoff.is_due(now) {
+            muting.backoff.record_failure(min_duration..=max_duration, now, &mut self.random);
+        }
+        self.is_selection_due = true;
     }
 
-    /// Returns what `frame`, of `byte_count` bytes, counts as against the rate limit, if it is to be dropped.
-    /// A peer that ignores its muting is thus disconnected.
-    pub(super) fn drop_if_muted(
-        &mut self,
+    /// Removes the muted topics from `frame`, and returns what they count as against the rate limit. A peer
+    /// that ignores its muting is thus disconnected.
+    pub(super) fn remove_muted_messages(
+        &self,
         id: PeerId,
-        (frame, byte_count): (&Frame, usize),
+        frame: &mut Frame,
         now: Timestamp,
-    ) -> Option<usize> {
-        use Frame::*;
-        let is_gossip = matches!(frame, Messages(_) | Broadcast(..) | Announce(_));
-        (is_gossip && self.is_muted(id, now)).then(|| {
-            self.flood_ends_at = now + self.get_mute_durations()[1];
-            byte_count / MUTED_BYTES_PER_MESSAGE
-        })
+    ) -> usize {
+        let byte_count: usize = match frame {
+            Frame::Messages(messages) => {
+                let removed = messages.extract_if(.., |(topic, _)| self.is_muted(id, *topic, now));
+                removed.map(|(_, body)| body.len()).sum()
+            }
+            Frame::Broadcast(topic, body) if self.is_muted(id, *topic, now) => {
+                let byte_count = body.len();
+                *frame = Frame::Messages(Vec::new());
+                byte_count
+            }
+            _ => 0,
+        };
+        byte_count / MUTED_BYTES_PER_MESSAGE
+    }
+
+    /// Reports that a peer has exceeded its rate limit.
+    pub fn record_flood(&mut self, now: Timestamp) {
+        self.flood_ends_at = now + self.get_mute_durations()[1];
     }
 }

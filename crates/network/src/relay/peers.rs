@@ -272,8 +272,9 @@ impl Relay {
                 _ if group >> MAX_SUBNET_COUNT != 0 => VOTE_PROVIDER_COUNTS,
                 _ => SUBNET_PROVIDER_COUNTS,
             };
-            let candidates = (self.peers.iter())
-                .filter(|(_, peer)| peer.subscribed & group != 0 && !peer.muting.is_muted(now));
+            let candidates = (self.peers.iter()).filter(|(_, peer)| {
+                peer.subscribed & group != 0 && peer.muting.get_topics(now) & group == 0
+            });
             let mut candidates: Vec<_> = candidates.collect();
             let mut select = |count: usize, get_cost: &dyn Fn(&Peer) -> Option<u8>| {
                 candidates.sort_by_key(|(_, peer)| {
@@ -308,7 +309,7 @@ impl Relay {
         let slot_duration = self.config.slot_duration;
         let mut frames = Vec::new();
         for (index, peer) in &mut self.peers {
-            let subscribed = if peer.muting.is_muted(now) { 0 } else { self.subscribed };
+            let subscribed = self.subscribed & !peer.muting.get_topics(now);
             let pushed = provided.get(index).copied().unwrap_or(0);
             let collector = peer
                 .select_offered_route(peer.notified.unwrap_or_default().1, self.collection.route);

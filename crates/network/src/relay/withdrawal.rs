@@ -29,8 +29,8 @@ impl Relay {
         false
     }
 
-    /// Returns the peer that is responsible for the unvalidated message `id`. A payload has none.
-    pub fn get_sender(&self, id: MessageId) -> Option<PeerId> {
+    /// Returns the peer that is responsible for the unvalidated message `id`, and its topic. A payload has none.
+    pub fn get_sender(&self, id: MessageId) -> Option<(PeerId, Topic)> {
         self.unvalidated.get_sender(id)
     }
 

@@ -136,3 +136,17 @@ fn peer_that_ignores_its_muting_is_disconnected_and_its_next_identity_starts_mut
         assert_eq!(network.count_peers(1), 0);
     }
 }
+
+#[test]
+fn ignored_aggregates_mute_no_other_topic() {
+    let mut network = connect_to_stopped_consumer(1);
+    network.send_command(0, ChannelId::Live, NetworkCommand::Subscribe(Topic::Aggregate));
+    network.run_for(SECOND);
+    publish_messages(&mut network, 1, Topic::Aggregate, list_bodies("vote", 3000));
+    assert!((2048..2100).contains(&ignore_messages(&mut network).len()));
+    network.run_for(SECOND);
+    publish_messages(&mut network, 1, Topic::Aggregate, ["muted"]);
+    publish_messages(&mut network, 1, Topic::Block, ["block"]);
+    assert_eq!(poll_message(&mut network).unwrap().2, "block");
+    assert_eq!(poll_message(&mut network), None);
+}

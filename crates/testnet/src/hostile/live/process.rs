@@ -54,7 +54,7 @@ struct FloodPeer {
 /// Subscribes a peer to every topic, so that the flood continues after that peer has muted it.
 fn ignore_muting(bytes: Bytes) -> Option<Bytes> {
     Some(match Frame::decode(bytes.clone()) {
-        Some(Frame::Interest { sequence, subscribed: 0, pushed, collector }) => {
+        Some(Frame::Interest { sequence, pushed, collector, .. }) => {
             Frame::Interest { sequence, subscribed: u128::MAX, pushed, collector }.encode()
         }
         _ => bytes,
