@@ -36,6 +36,8 @@ pub const MAX_VOTE_LINKS: usize = 24;
 pub const MAX_EVIDENCE_SEARCHES: usize = 4;
 /// Age, from the view slot, up to which subnet votes are aggregated.
 pub const MAX_SUBNET_VOTE_AGE_SLOTS: Slot = 32;
+/// Uncovered votes of a subnet up to which each voter publishes only its own, which keeps aggregates disjoint.
+pub const MAX_SEPARATE_VOTE_COUNT: usize = 8;
 /// Combinations of slot, subnet and vote data. The oldest slot is evicted first.
 pub const MAX_SUBNET_GROUPS: usize = 8192;
 /// Age, from the view slot, up to which sync votes and bids are kept.
@@ -61,3 +63,7 @@ pub const MAX_PENDING_SLASHING_BYTES: usize = 2 * 1024 * 1024;
 pub const MAX_SPARSE_PRESENCE_MESSAGES: usize = 256;
 /// A dense presence message adds at least the subnet's validators divided by this.
 pub const DENSE_PRESENCE_DIVISOR: usize = 16;
+/// Sums of presence keys that are kept: four for each subnet, of up to 4 KiB each.
+pub const MAX_KEY_SUM_COUNT: usize = 256;
+/// The signers from which a sum is kept.
+pub const MIN_CACHED_KEY_COUNT: usize = 256;

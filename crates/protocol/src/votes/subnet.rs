@@ -2,6 +2,8 @@
 //!
 //! Three roles take turns, a twelfth of a slot apart. Each publishes only votes that no known
 //! aggregate covers, so aggregates are disjoint and a block can merge them into one attestation.
+//! Voters that find many such votes publish the same sum of them in place of their own, so the
+//! number of aggregates does not follow the number of nodes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +14,7 @@ use cassowary_types::{
 
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::attestations::AttestationPool;
-use super::limits::{MAX_FORWARDED_VOTES, MAX_SUBNET_GROUPS};
+use super::limits::{MAX_FORWARDED_VOTES, MAX_SEPARATE_VOTE_COUNT, MAX_SUBNET_GROUPS};
 use super::outcome::{Validation, count_limit_drop, ignore_unless, reject_unless};
 use crate::chain::{Chain, Subnets};
 
@@ -21,7 +23,7 @@ const TURN_INTERVAL_TWELFTHS: u32 = 6;
 
 /// A role's first turn, in twelfths of the vote's slot, and how long before a turn a vote must have
 /// arrived, in 24ths of a slot: long enough for the preceding roles to have had their turns.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Role {
     first_turn_twelfths: u32,
     minimum_age_24ths: u32,
@@ -54,6 +56,7 @@ pub fn select_aggregators(members: &[ValidatorIndex], slot: Slot) -> [ValidatorI
 struct PendingVote {
     aggregate: Aggregate,
     arrival: Timestamp,
+    is_local: bool,
 }
 
 /// The votes of one subnet for one `AttestationData`.
@@ -61,30 +64,29 @@ struct PendingVote {
 struct SubnetGroup {
     data: AttestationData,
     member_count: usize,
-    /// Whether this node hosts the primary and the backup aggregator.
-    is_primary: bool,
-    is_backup: bool,
+    /// The first role of this node's validators, if any is a member.
+    role: Option<Role>,
     signers: PositionSet,
     /// Votes that this node may have to publish, in order of arrival.
     pending: Vec<PendingVote>,
 }
 
 impl SubnetGroup {
-    /// Returns the role in which this node first publishes a vote.
-    fn get_role(&self) -> Role {
-        match (self.is_primary, self.is_backup) {
-            (true, _) => PRIMARY_AGGREGATOR,
-            (false, true) => BACKUP_AGGREGATOR,
-            (false, false) => VOTER,
-        }
-    }
-
     fn get_deadline(&self, config: &NetworkConfig) -> Option<Timestamp> {
-        let arrival = self.pending.first()?.arrival;
-        if self.is_primary && self.signers.count_members() == self.member_count {
+        let (arrival, role) = (self.pending.first()?.arrival, self.role?);
+        if role == PRIMARY_AGGREGATOR && self.signers.count_members() == self.member_count {
             return Some(arrival);
         }
-        Some(self.get_role().get_turn(config, self.data.slot, arrival))
+        Some(role.get_turn(config, self.data.slot, arrival))
+    }
+
+    /// Returns the votes to publish in a turn at `now`.
+    fn take_due_votes(&mut self, config: &NetworkConfig, now: Timestamp) -> Vec<PendingVote> {
+        if self.role != Some(VOTER) || self.pending.len() > MAX_SEPARATE_VOTE_COUNT {
+            return std::mem::take(&mut self.pending);
+        }
+        let is_due = |vote: &mut PendingVote| VOTER.get_turn(config, self.data.slot, vote.arrival) <= now;
+        self.pending.extract_if(.., is_due).filter(|vote| vote.is_local).collect()
     }
 }
 
@@ -148,22 +150,27 @@ impl SubnetPool {
         let index = groups.iter().position(|group| group.data == *data).unwrap_or(groups.len());
         if index == groups.len() {
             let members = &committee[subnets.get_positions(committee, subnet)];
-            let [is_primary, is_backup] = select_aggregators(members, data.slot)
-                .map(|index| self.local_validators.binary_search(&index).is_ok());
+            let is_hosted = |index: &ValidatorIndex| self.local_validators.binary_search(index).is_ok();
+            let role = match select_aggregators(members, data.slot).each_ref().map(is_hosted) {
+                [true, _] => Some(PRIMARY_AGGREGATOR),
+                [false, true] => Some(BACKUP_AGGREGATOR),
+                [false, false] => members.iter().any(is_hosted).then_some(VOTER),
+            };
             self.group_count += 1;
             groups.push(SubnetGroup {
                 data: *data,
                 member_count: members.len(),
-                is_primary,
-                is_backup,
+                role,
                 signers: PositionSet::default(),
                 pending: Vec::new(),
             });
         }
         let group = &mut groups[index];
         group.signers.insert_all(&aggregate.signers);
-        if is_local || group.is_primary || group.is_backup {
-            group.pending.push(PendingVote { aggregate, arrival: now });
+        // A signer can attach after the group's first vote.
+        group.role = group.role.or(is_local.then_some(VOTER));
+        if group.role.is_some() {
+            group.pending.push(PendingVote { aggregate, arrival: now, is_local });
             let deadlines = [self.next_deadline, group.get_deadline(chain.get_config())];
             self.next_deadline = deadlines.into_iter().flatten().min();
         }
@@ -188,7 +195,7 @@ impl SubnetPool {
         for group in self.groups.values_mut().flatten() {
             group.pending.retain(|vote| !pool.has_signers(&group.data, &vote.aggregate.signers));
             if group.get_deadline(config).is_some_and(|deadline| deadline <= now) {
-                let votes = std::mem::take(&mut group.pending);
+                let votes = group.take_due_votes(config, now);
                 let parts = votes.iter().map(|vote| &vote.aggregate);
                 let merged = merge_aggregates(parts, config.signature_scheme);
                 attestations
