@@ -13,9 +13,11 @@ use cassowary_types::p2p::Topic;
 use cassowary_types::{
     PositionSet, PublicKey, Root, Signature, SignatureScheme, Timestamp, ValidatorIndex,
 };
+use parking_lot::Mutex;
 
 use super::Pools;
 use super::aggregate::Aggregate;
+use super::key_sums::KeySums;
 use super::limits::MAX_SIGNATURE_BATCH_COUNT;
 use super::verify::{fits_members, is_signed_by};
 use crate::chain::Chain;
@@ -32,6 +34,8 @@ pub fn is_batched(scheme: SignatureScheme, topic: Topic) -> bool {
 enum Signers {
     /// Positions in a committee.
     Members(Arc<[ValidatorIndex]>, PositionSet),
+    /// Validator indices.
+    Validators(PositionSet),
     Key(PublicKey),
 }
 
@@ -46,6 +50,7 @@ struct Claim {
 /// Unverified signatures.
 pub struct Claims {
     registry: Arc<Registry>,
+    key_sums: Arc<Mutex<KeySums>>,
     claims: Vec<Claim>,
 }
 
@@ -71,6 +76,14 @@ impl Claims {
                     *signing_root,
                     signature,
                 ),
+                Signers::Validators(indices) => {
+                    let key = self.key_sums.lock().sum_keys(
+                        &self.registry,
+                        SignatureScheme::Bls,
+                        indices,
+                    );
+                    batch.add_keys(&key, *signing_root, signature)
+                }
                 Signers::Key(key) => batch.add_keys([key], *signing_root, signature),
             });
         }
@@ -86,6 +99,7 @@ pub struct VoteVerifier {
     claims: Option<Vec<Claim>>,
     /// Of the last batch.
     results: Option<SignatureResults>,
+    key_sums: Arc<Mutex<KeySums>>,
 }
 
 impl std::fmt::Debug for VoteVerifier {
@@ -136,6 +150,30 @@ impl VoteVerifier {
         false
     }
 
+    /// Like `check_signature`, for signers that are indices of `Chain::get_registry`.
+    pub fn check_validators_signature(
+        &mut self,
+        chain: &Chain,
+        signing_root: Root,
+        &Aggregate { ref signers, signature }: &Aggregate,
+    ) -> bool {
+        let id = hash_parts(&[&[2], &signature.0.0, &signing_root.0, &signers.encode()]);
+        let Some(claims) = &mut self.claims else {
+            return self.find_result(chain, id).unwrap_or_else(|| {
+                let scheme = chain.get_config().signature_scheme;
+                let key = self.key_sums.lock().sum_keys(chain.get_registry(), scheme, signers);
+                key.is_some_and(|key| scheme.verify(&key, signing_root, &signature))
+            });
+        };
+        claims.push(Claim {
+            id,
+            signers: Signers::Validators(signers.clone()),
+            signing_root,
+            signature,
+        });
+        false
+    }
+
     /// Like `check_signature`, for the signature of one `key`.
     pub fn check_key_signature(
         &mut self,
@@ -176,7 +214,11 @@ impl Pools {
         chain.set_read_deferral(false);
         let claims = self.verifier.claims.take().unwrap_or_default();
         metrics::counter!("cassowary_pool_batched_signatures_total").increment(claims.len() as u64);
-        Claims { registry: chain.get_registry().clone(), claims }
+        Claims {
+            registry: chain.get_registry().clone(),
+            key_sums: self.verifier.key_sums.clone(),
+            claims,
+        }
     }
 
     /// Gives `handle_gossip` the results of `Claims::verify`. They change no outcome, only its cost.

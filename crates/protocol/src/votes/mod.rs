@@ -8,6 +8,7 @@ mod attestations;
 mod batch;
 mod bids;
 mod builder_scores;
+mod key_sums;
 mod limits;
 mod local_signatures;
 mod nomination;

@@ -271,15 +271,13 @@ impl PresencePool {
                 "presence",
             )?;
         }
-        let members = Vec::from_iter(signers.iter().map(|index| index as ValidatorIndex));
-        let all_members =
-            Aggregate { signers: PositionSet::from_positions(0..members.len()), signature };
+        let aggregate = Aggregate { signers, signature };
         let signing_root = data.compute_signing_root(chain.get_config());
-        let is_signed = verifier.check_signature(chain, &members, signing_root, &all_members);
+        let is_signed = verifier.check_validators_signature(chain, signing_root, &aggregate);
         reject_unless(is_signed, "the presence's signature is invalid")?;
-        self.verified.push((data, signers.clone()));
+        self.verified.push((data, aggregate.signers.clone()));
         let round = self.rounds.entry((data.slot, subnet)).or_default();
-        round.add_message(topic, data, Aggregate { signers, signature });
+        round.add_message(topic, data, aggregate);
         Ok(())
     }
 

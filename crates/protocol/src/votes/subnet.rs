@@ -85,7 +85,8 @@ impl SubnetGroup {
         if self.role != Some(VOTER) || self.pending.len() > MAX_SEPARATE_VOTE_COUNT {
             return std::mem::take(&mut self.pending);
         }
-        let is_due = |vote: &mut PendingVote| VOTER.get_turn(config, self.data.slot, vote.arrival) <= now;
+        let is_due =
+            |vote: &mut PendingVote| VOTER.get_turn(config, self.data.slot, vote.arrival) <= now;
         self.pending.extract_if(.., is_due).filter(|vote| vote.is_local).collect()
     }
 }
@@ -150,7 +151,8 @@ impl SubnetPool {
         let index = groups.iter().position(|group| group.data == *data).unwrap_or(groups.len());
         if index == groups.len() {
             let members = &committee[subnets.get_positions(committee, subnet)];
-            let is_hosted = |index: &ValidatorIndex| self.local_validators.binary_search(index).is_ok();
+            let is_hosted =
+                |index: &ValidatorIndex| self.local_validators.binary_search(index).is_ok();
             let role = match select_aggregators(members, data.slot).each_ref().map(is_hosted) {
                 [true, _] => Some(PRIMARY_AGGREGATOR),
                 [false, true] => Some(BACKUP_AGGREGATOR),
