@@ -23,7 +23,7 @@ use self::pending::{PendingMessage, PendingQueue};
 use self::seals::Seals;
 use crate::chain::{Chain, IgnoreReason, ImportOutcome, Origin};
 use crate::readiness::FutureChain;
-use crate::votes::{GossipOutcome, Pools};
+use crate::votes::{GossipOutcome, Pools, is_batched};
 
 /// Waiting messages that one `Importer::import_ready` imports. Each can cost a signature check, of
 /// 1.2 ms under BLS.
@@ -157,7 +157,13 @@ pub struct Importer {
     /// the next other import enter the pools, which would verify each of them again.
     unpooled_roots: Vec<Root>,
     current_slot: Slot,
+    /// Whether a driver runs jobs, so that this thread need not verify fetched and released votes.
+    pub has_vote_jobs: bool,
+    released_votes: Vec<ReleasedVote>,
 }
+
+/// A peer's message for which `is_batched` holds, and whose dependency has arrived.
+pub type ReleasedVote = (PeerId, (Topic, Bytes), Source);
 
 impl Importer {
     pub fn new(chain: Chain, pools: Pools) -> Self {
@@ -175,6 +181,8 @@ impl Importer {
             unpooled_roots: Vec::new(),
             seals: Seals::default(),
             current_slot: 0,
+            has_vote_jobs: false,
+            released_votes: Vec::new(),
         }
     }
 
@@ -394,7 +402,7 @@ impl Importer {
         self.import_detached(context)?;
         let (mut allowance, mut needs_batch) = (MAX_READY_MESSAGES_PER_CALL, true);
         while allowance > 0 {
-            if needs_batch {
+            if needs_batch && !self.has_vote_jobs {
                 let messages = self.pending.iter_ready().take(allowance);
                 let messages = messages.map(|message| (message.topic, &message.body[..]));
                 self.pools.verify_ahead(&mut self.chain, messages, context.now);
@@ -404,24 +412,47 @@ impl Importer {
             else {
                 break;
             };
+            if let Some(peer) = source.get_peer().filter(|_| self.has_vote_jobs)
+                && is_batched(self.chain.get_config().signature_scheme, topic)
+            {
+                self.released_votes.push((peer, (topic, body), source));
+                continue;
+            }
             // A block makes further votes ready.
             needs_batch = topic == Topic::Block;
             allowance = allowance.saturating_sub(if needs_batch { MESSAGES_PER_BLOCK } else { 1 });
-            match (self.import(topic, body.clone(), source, context)?, source.get_peer()) {
-                (Admission::Accepted, _) if !matches!(source, Source::Response(_)) => {
-                    if topic == Topic::Block {
-                        self.record_block_arrival(source, arrival_slot);
-                    }
-                    context.commands.push(NetworkCommand::Publish { topic, body });
-                }
-                (Admission::Invalid(reason), Some(peer)) => {
-                    self.reject_peer(peer);
-                    context.report_peer(peer, Offense::InvalidData, reason);
-                }
-                _ => {}
+            if self.import_released(topic, body, source, context)? && topic == Topic::Block {
+                self.record_block_arrival(source, arrival_slot);
             }
         }
         self.pools.operations.poll(&self.chain, context)?;
         self.pool_block_votes()
+    }
+
+    /// Returns the votes that `import_ready` has left for a job.
+    pub fn take_released_votes(&mut self) -> Vec<ReleasedVote> {
+        std::mem::take(&mut self.released_votes)
+    }
+
+    /// Imports a message that has waited, and returns whether it was published.
+    pub fn import_released(
+        &mut self,
+        topic: Topic,
+        body: Bytes,
+        source: Source,
+        context: &mut Context,
+    ) -> Result<bool, StorageError> {
+        match (self.import(topic, body.clone(), source, context)?, source.get_peer()) {
+            (Admission::Accepted, _) if !matches!(source, Source::Response(_)) => {
+                context.commands.push(NetworkCommand::Publish { topic, body });
+                return Ok(true);
+            }
+            (Admission::Invalid(reason), Some(peer)) => {
+                self.reject_peer(peer);
+                context.report_peer(peer, Offense::InvalidData, reason);
+            }
+            _ => {}
+        }
+        Ok(false)
     }
 }

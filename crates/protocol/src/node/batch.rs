@@ -1,37 +1,23 @@
-//! Handles the network's events in batches. Under BLS, a job verifies the votes and bids on which no head waits, and
-//! a peer's forged messages cost few checks. See `journal/vote-jobs.md`.
-
-use std::collections::{BTreeMap, VecDeque};
+//! Handles the network's events in batches. Under BLS, votes and bids only enter a queue, so that no block or payload
+//! waits behind them. This thread verifies those on which the head waits, and a job the others.
 
 use cassowary_storage::JobQueue;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Topic, Verdict};
 use cassowary_types::{PayloadStatus, Timestamp};
 
 use super::Node;
+use super::vote_queue::{QueuedVote, VoteOrigin};
 use crate::ProtocolError;
-use crate::import::Importer;
-use crate::votes::{MAX_SIGNATURE_BATCH_COUNT, SignatureResults, is_batched};
+use crate::import::{Context, Importer};
+use crate::votes::{Claims, SignatureResults, Urgency, VoteRank, is_batched};
 
 /// Events that share one head update.
 const MAX_BATCH_EVENT_COUNT: usize = 256;
-/// Votes that wait for a job. The head thread verifies further ones itself, which slows its intake.
-const MAX_WAITING_VOTE_COUNT: usize = 1024;
-
-/// A vote counts once for each this many bytes, whose bits name about as many keys as one pairing check takes to sum.
-const VOTE_UNIT_BYTES: usize = 512;
-/// A peer's votes in one batch: one more for each `MESSAGES_PER_VOTE` of its messages that were accepted, up to
-/// `MAX_PEER_VOTE_COUNT`. A forger is banned after the batch, and identities are free, so a new one can waste one check.
-const MAX_PEER_VOTE_COUNT: usize = 64;
-const MESSAGES_PER_VOTE: usize = 4;
 
 #[derive(Default)]
-pub(super) struct VoteQueue {
-    /// The gossip messages of each connected peer that were accepted.
-    pub accepted_counts: BTreeMap<PeerId, usize>,
-    waiting_votes: VecDeque<NetworkEvent>,
-    /// The votes of the job in `jobs`.
-    job_votes: Vec<NetworkEvent>,
-    pub jobs: JobQueue<SignatureResults>,
+pub(super) struct VoteJob {
+    pub queue: JobQueue<SignatureResults>,
+    votes: Vec<QueuedVote>,
 }
 
 /// Returns whether `event` can move the head to a new block, which no further event should delay.
@@ -45,13 +31,6 @@ fn ends_batch(event: &NetworkEvent) -> bool {
     )
 }
 
-fn get_gossip(event: &NetworkEvent) -> Option<(Topic, &[u8])> {
-    match event {
-        NetworkEvent::Gossip { topic, body, .. } => Some((*topic, body)),
-        _ => None,
-    }
-}
-
 impl Node {
     /// Takes from `events` those that share one head update, and handles them.
     pub fn handle_batch(
@@ -60,128 +39,174 @@ impl Node {
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), ProtocolError> {
         self.detect_time_jump(read_clock());
-        let mut votes = VecDeque::new();
         for event in events.take(MAX_BATCH_EVENT_COUNT) {
-            if self.ignore_rejected_sender(&event) {
-                continue;
-            }
-            if let NetworkEvent::Gossip { topic, .. } = event
-                && is_batched(self.config.signature_scheme, topic)
-            {
-                match self.may_wait_for_job(topic) {
-                    true => self.vote_queue.waiting_votes.push_back(event),
-                    false => votes.push_back(event),
+            match event {
+                // A payload is assembled from many peers' shards, after its header has been accepted.
+                NetworkEvent::Gossip { id, peer, topic, .. }
+                    if self.is_rejected(peer)
+                        && !matches!(topic, Topic::Payload | Topic::SealedPayload) =>
+                {
+                    self.commands
+                        .push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
                 }
-                continue;
-            }
-            self.handle_votes(&mut votes, &read_clock)?;
-            let is_last = ends_batch(&event);
-            self.handle_event(event, read_clock())?;
-            if is_last || self.importer.has_staged_message() {
-                break;
+                NetworkEvent::Gossip { id, peer, topic, body }
+                    if is_batched(self.config.signature_scheme, topic) =>
+                {
+                    self.queue_vote(peer, (topic, body), VoteOrigin::Gossip(id));
+                }
+                event => {
+                    let is_last = ends_batch(&event);
+                    self.handle_event(event, read_clock())?;
+                    if is_last || self.importer.has_staged_message() {
+                        if self.has_driver {
+                            return Ok(());
+                        }
+                        break;
+                    }
+                }
             }
         }
-        self.handle_votes(&mut votes, &read_clock)
-    }
-
-    /// A PTC vote beyond the majority waits only where it shares a check. Other nodes can still need it.
-    fn may_wait_for_job(&self, topic: Topic) -> bool {
-        let waiting_count = self.vote_queue.waiting_votes.len();
-        let is_head_full = self.get_chain().get_head().payload_status == PayloadStatus::Full;
-        self.has_driver
-            && waiting_count < MAX_WAITING_VOTE_COUNT
-            && (topic != Topic::PtcVote || (is_head_full && waiting_count > 0))
-    }
-
-    /// Returns whether `event` is gossip from a peer that has sent an invalid message, and then ignores it.
-    fn ignore_rejected_sender(&mut self, event: &NetworkEvent) -> bool {
-        let &NetworkEvent::Gossip { id, peer, topic, .. } = event else { return false };
-        // A payload is assembled from many peers' shards, after its header has been accepted.
-        let is_ignored = self.importer.get_rejected_peers().contains(&peer)
-            && !matches!(topic, Topic::Payload | Topic::SealedPayload);
-        if is_ignored {
-            self.commands.push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
+        self.verify_votes(Urgency::Head, &read_clock)?;
+        while !self.has_driver && self.vote_queue.find_urgency().is_some() {
+            self.verify_votes(Urgency::Presence, &read_clock)?;
         }
-        is_ignored
+        Ok(())
     }
 
-    /// Takes the longest prefix of `votes` in which no peer exceeds its count.
-    fn take_signature_batch(&mut self, votes: &mut VecDeque<NetworkEvent>) -> Vec<NetworkEvent> {
-        votes.retain(|event| !self.ignore_rejected_sender(event));
-        let mut counts = BTreeMap::<PeerId, usize>::new();
-        let is_within_count = |event: &&NetworkEvent| {
-            let NetworkEvent::Gossip { peer, body, .. } = event else { return true };
-            let accepted_count = self.vote_queue.accepted_counts.get(peer).unwrap_or(&0);
-            let max_count = (1 + accepted_count / MESSAGES_PER_VOTE).min(MAX_PEER_VOTE_COUNT);
-            let (count, added_count) =
-                (counts.entry(*peer).or_default(), body.len().div_ceil(VOTE_UNIT_BYTES));
-            *count += added_count;
-            *count <= max_count.max(added_count)
-        };
-        let count =
-            votes.iter().take(MAX_SIGNATURE_BATCH_COUNT).take_while(is_within_count).count();
-        votes.drain(..count).collect()
+    fn is_rejected(&self, peer: PeerId) -> bool {
+        self.importer.get_rejected_peers().contains(&peer)
     }
 
-    /// Verifies and handles all of `votes` on this thread.
+    fn queue_vote(
+        &mut self,
+        peer: PeerId,
+        (topic, body): (Topic, bytes::Bytes),
+        origin: VoteOrigin,
+    ) {
+        let arrival_time = self.last_call_time;
+        let mut rank = VoteRank::compute(topic, &body, self.config.get_slot_at(arrival_time));
+        // Other nodes can still need a PTC vote beyond the majority, so it waits only where it shares a check.
+        if self.get_chain().get_head().payload_status == PayloadStatus::Full
+            && self.vote_queue.find_urgency() > Some(Urgency::Head)
+        {
+            rank.urgency = rank.urgency.max(Urgency::Slot);
+        }
+        let vote = QueuedVote { peer, topic, body, origin, rank, arrival_time };
+        let displaced = self.vote_queue.insert_vote(vote);
+        self.drop_votes(displaced);
+    }
+
+    /// The exchange of statuses fetches them again, merged, if they matter.
+    fn drop_votes(&mut self, votes: impl IntoIterator<Item = QueuedVote>) {
+        for vote in votes {
+            metrics::counter!("cassowary_pool_limit_drops_total", "limit" => "vote_queue")
+                .increment(1);
+            if let VoteOrigin::Gossip(id) = vote.origin {
+                self.commands.push(NetworkCommand::ReportVerdict { id, verdict: Verdict::Ignore });
+            }
+        }
+    }
+
+    fn take_votes(&mut self, urgency: Urgency, now: Timestamp) -> (Vec<QueuedVote>, Claims) {
+        let votes = self.vote_queue.take_batch(urgency);
+        let Importer { chain, pools, .. } = &mut self.importer;
+        let claims =
+            pools.collect_claims(chain, votes.iter().map(|it| (it.topic, &it.body[..])), now);
+        (votes, claims)
+    }
+
+    /// Verifies and handles one batch of the votes that are at least as urgent as `urgency`, on this thread.
+    fn verify_votes(
+        &mut self,
+        urgency: Urgency,
+        read_clock: impl Fn() -> Timestamp,
+    ) -> Result<(), ProtocolError> {
+        if self.vote_queue.find_urgency().is_none_or(|queued| queued > urgency) {
+            return Ok(());
+        }
+        let (votes, claims) = self.take_votes(urgency, read_clock());
+        self.importer.pools.set_signature_results(claims.verify());
+        self.handle_votes(votes, read_clock)
+    }
+
+    /// No result is known for the votes after an invalid one, so they return to the queue.
     fn handle_votes(
         &mut self,
-        votes: &mut VecDeque<NetworkEvent>,
+        votes: Vec<QueuedVote>,
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), ProtocolError> {
-        while !votes.is_empty() {
-            let batch = self.take_signature_batch(votes);
-            let Importer { chain, pools, .. } = &mut self.importer;
-            pools.verify_ahead(chain, batch.iter().filter_map(get_gossip), read_clock());
-            for event in batch {
-                if !self.ignore_rejected_sender(&event) {
-                    self.handle_event(event, read_clock())?;
+        let mut votes = votes.into_iter();
+        while let Some(vote) = votes.next() {
+            let peer = vote.peer;
+            match vote.origin {
+                _ if self.is_rejected(peer) => self.drop_votes([vote]),
+                VoteOrigin::Gossip(id) => {
+                    let QueuedVote { topic, body, .. } = vote;
+                    self.handle_event(
+                        NetworkEvent::Gossip { id, peer, topic, body },
+                        read_clock(),
+                    )?;
+                }
+                VoteOrigin::Released(source) => {
+                    let context = &mut Context { now: read_clock(), commands: &mut self.commands };
+                    self.importer.import_released(vote.topic, vote.body, source, context)?;
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// Handles the votes of an ended job, and adds the job for the next ones.
-    pub(super) fn advance_vote_job(
-        &mut self,
-        read_clock: impl Fn() -> Timestamp,
-    ) -> Result<(), ProtocolError> {
-        if let Some(results) = self.vote_queue.jobs.take_result()? {
-            self.importer.pools.set_signature_results(results);
-            self.handle_job_votes(&read_clock)?;
-        }
-        while self.vote_queue.jobs.is_idle() && !self.vote_queue.waiting_votes.is_empty() {
-            let mut votes = std::mem::take(&mut self.vote_queue.waiting_votes);
-            let batch = self.take_signature_batch(&mut votes);
-            let Importer { chain, pools, .. } = &mut self.importer;
-            let claims =
-                pools.collect_claims(chain, batch.iter().filter_map(get_gossip), read_clock());
-            (self.vote_queue.waiting_votes, self.vote_queue.job_votes) = (votes, batch);
-            match claims.is_empty() {
-                true => self.handle_job_votes(&read_clock)?,
-                false => self.vote_queue.jobs.add_job(move || Ok(claims.verify())),
+            if self.is_rejected(peer) {
+                let mut dropped =
+                    Vec::from_iter(votes.by_ref().filter_map(|it| self.vote_queue.insert_vote(it)));
+                dropped.extend(self.vote_queue.remove_votes(|vote| vote.peer == peer));
+                self.drop_votes(dropped);
             }
         }
         Ok(())
     }
 
-    /// The job has no result for the votes after an invalid one, so they wait for the next.
-    fn handle_job_votes(
+    /// Handles the votes of the job, if it has ended.
+    pub(super) fn finish_vote_job(
         &mut self,
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), ProtocolError> {
-        let mut votes = std::mem::take(&mut self.vote_queue.job_votes).into_iter();
-        let rejected_count = self.importer.get_rejected_peers().len();
-        while self.importer.get_rejected_peers().len() == rejected_count
-            && let Some(event) = votes.next()
+        let Some(results) = self.vote_job.queue.take_result()? else { return Ok(()) };
+        self.importer.pools.set_signature_results(results);
+        let votes = std::mem::take(&mut self.vote_job.votes);
+        self.handle_votes(votes, read_clock)
+    }
+
+    /// Adds the job for the next votes, unless one is running. It drops those that have waited for a slot.
+    pub(super) fn start_vote_job(
+        &mut self,
+        read_clock: impl Fn() -> Timestamp,
+    ) -> Result<(), ProtocolError> {
+        for (peer, message, source) in self.importer.take_released_votes() {
+            self.queue_vote(peer, message, VoteOrigin::Released(source));
+        }
+        if !self.vote_job.queue.is_idle() {
+            return Ok(());
+        }
+        let (now, max_age) = (read_clock(), self.config.get_slot_duration());
+        let expired = self.vote_queue.remove_votes(|vote| vote.arrival_time + max_age < now);
+        self.drop_votes(expired);
+        let mut handled_count = 0;
+        // The next step verifies the votes for the head first.
+        while handled_count < MAX_BATCH_EVENT_COUNT
+            && self.vote_queue.find_urgency() > Some(Urgency::Head)
         {
-            if self.ignore_rejected_sender(&event) {
+            let (votes, claims) = self.take_votes(Urgency::Presence, now);
+            if !claims.is_empty() {
+                self.vote_job.queue.add_job(move || Ok(claims.verify()));
+                self.vote_job.votes = votes;
                 break;
             }
-            self.handle_event(event, read_clock())?;
+            (handled_count, self.is_poll_unfinished) = (handled_count + votes.len(), true);
+            self.handle_votes(votes, &read_clock)?;
         }
-        votes.rev().for_each(|event| self.vote_queue.waiting_votes.push_front(event));
         Ok(())
+    }
+
+    /// Returns whether a further step has votes to handle without an event.
+    pub(super) fn has_ready_votes(&self) -> bool {
+        let urgency = self.vote_queue.find_urgency();
+        urgency.is_some_and(|it| it == Urgency::Head || self.vote_job.queue.is_idle())
     }
 }

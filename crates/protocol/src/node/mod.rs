@@ -6,6 +6,7 @@ mod rules;
 mod step;
 mod submissions;
 mod subscriptions;
+mod vote_queue;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,13 +16,14 @@ use cassowary_storage::{ChainStore, KeyStore};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
-use self::batch::VoteQueue;
+use self::batch::VoteJob;
 pub use self::rules::check_finalized_rules;
 use self::rules::{RulesMonitor, discard_blocks_of_other_rules};
 pub use self::step::Driver;
 use self::subscriptions::Subscriptions;
 #[cfg(test)]
 pub(crate) use self::subscriptions::compute_subnet_mask;
+use self::vote_queue::VoteQueue;
 use crate::ProtocolError;
 use crate::chain::{Chain, ChainEvent, ChainSnapshot, SyncMode};
 use crate::duties::{Duties, SigningStatus};
@@ -54,6 +56,7 @@ pub struct Node {
     subscriptions: Subscriptions,
     commands: Vec<NetworkCommand>,
     vote_queue: VoteQueue,
+    vote_job: VoteJob,
     /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
     /// A payload record that waits for its fsync, by number, and since when the node has seen it wait.
@@ -107,6 +110,7 @@ impl Node {
             subscriptions,
             commands,
             vote_queue: VoteQueue::default(),
+            vote_job: VoteJob::default(),
             events: Vec::new(),
             unsynced_payload: None,
             unsynced_record: None,
@@ -478,7 +482,7 @@ impl Node {
     /// Returns when to call `poll` if no event comes first.
     pub fn get_next_deadline(&self) -> Timestamp {
         let now = self.last_poll_time;
-        if self.is_poll_unfinished || self.importer.has_ready_messages() {
+        if self.is_poll_unfinished || self.importer.has_ready_messages() || self.has_ready_votes() {
             return now;
         }
         let precompute_time = Some(self.get_precompute_time(now)).filter(|time| *time > now);

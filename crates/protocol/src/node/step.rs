@@ -52,15 +52,16 @@ impl Node {
         driver: &mut D,
         read_clock: impl Fn() -> Timestamp,
     ) -> Result<(), D::Error> {
-        self.has_driver = true;
+        (self.has_driver, self.importer.has_vote_jobs) = (true, true);
         self.handle_batch(std::iter::from_fn(|| driver.take_event()), &read_clock)?;
         // The head is reported before duties run, since signing takes time.
         self.flush_outputs(driver)?;
         while let Some(event) = driver.take_signer_event() {
             self.duties.handle_signer_event(event, read_clock());
         }
-        self.advance_vote_job(&read_clock)?;
+        self.finish_vote_job(&read_clock)?;
         self.poll(read_clock())?;
+        self.start_vote_job(&read_clock)?;
         self.flush_outputs(driver)
     }
 
@@ -89,8 +90,8 @@ impl Node {
         for job in key_jobs.chain(store_jobs).chain(self.sync.take_jobs()).chain(prefetch_job) {
             driver.start_disk_job(job);
         }
-        for job in self.importer.pools.operations.take_jobs().chain(self.vote_queue.jobs.take_job())
-        {
+        let vote_jobs = self.vote_job.queue.take_job().into_iter().chain(self.sync.take_vote_job());
+        for job in self.importer.pools.operations.take_jobs().chain(vote_jobs) {
             driver.start_verification_job(job);
         }
     }

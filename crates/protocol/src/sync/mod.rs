@@ -61,6 +61,8 @@ pub(crate) struct Sync {
     server: Server,
     block_responses: VecDeque<BlockResponse>,
     vote_responses: VecDeque<VoteResponse>,
+    /// For the next votes of the first of `vote_responses`.
+    vote_job: cassowary_storage::JobQueue<crate::votes::SignatureResults>,
     /// Whether a response with the head's blocks has arrived since the last step.
     has_new_blocks: bool,
     authentication: Authentication,
@@ -94,6 +96,7 @@ impl Sync {
             server: Server::new(),
             block_responses: VecDeque::new(),
             vote_responses: VecDeque::new(),
+            vote_job: Default::default(),
             has_new_blocks: false,
             authentication: Authentication::default(),
             step_sizes: [StepSize::new(), StepSize::new()],

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use cassowary_storage::StorageError;
+use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{Attestation, Decode, PayloadAttestation, Slot};
 
@@ -13,9 +13,13 @@ use super::messages::{Body, SlotVotes};
 use super::responses::{Failure, decode_items};
 use crate::chain::Origin;
 use crate::import::{Admission, Context, Importer, Source};
-use crate::votes::{MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COUNT};
+use crate::votes::{
+    MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COUNT, SignatureResults, is_batched,
+};
 
 const MAX_VOTES_PER_STEP: usize = MAX_SIGNATURE_BATCH_COUNT;
+/// Four whole committees of a million validators. The head thread counts the votes of a job in one step.
+const MAX_JOB_BYTES: usize = 16 * 1024;
 
 /// A response whose votes wait for their import.
 pub struct VoteResponse {
@@ -25,6 +29,30 @@ pub struct VoteResponse {
 }
 
 impl VoteResponse {
+    /// A forged batch costs no more than the new votes before it.
+    fn count_batch_votes(&self, max_count: usize) -> usize {
+        self.new_count.max(MIN_SIGNATURE_BATCH_COUNT).min(max_count)
+    }
+
+    fn iter_encodings(&self, count: usize) -> impl Iterator<Item = (Topic, &[u8])> {
+        self.votes.iter().take(count).map(|(topic, body)| (*topic, &body[..]))
+    }
+
+    fn import_votes(
+        &mut self,
+        count: usize,
+        importer: &mut Importer,
+        context: &Context,
+    ) -> Result<(), Failure> {
+        for (topic, body) in self.votes.drain(..count) {
+            match importer.import(topic, body, Source::Response(self.fetch.peer), context)? {
+                Admission::Invalid(reason) => return Err(Failure::Invalid(reason)),
+                admission => self.new_count += usize::from(admission == Admission::Accepted),
+            }
+        }
+        Ok(())
+    }
+
     fn import_next_votes(
         &mut self,
         importer: &mut Importer,
@@ -32,21 +60,42 @@ impl VoteResponse {
     ) -> Result<(), Failure> {
         let remaining_count = self.votes.len().saturating_sub(MAX_VOTES_PER_STEP);
         while self.votes.len() > remaining_count {
-            // A forged batch thus costs no more than the new votes before it.
-            let count = self
-                .new_count
-                .max(MIN_SIGNATURE_BATCH_COUNT)
-                .min(self.votes.len() - remaining_count);
-            let encodings = self.votes.iter().take(count).map(|(topic, body)| (*topic, &body[..]));
-            importer.pools.verify_ahead(&mut importer.chain, encodings, context.now);
-            for (topic, body) in self.votes.drain(..count) {
-                match importer.import(topic, body, Source::Response(self.fetch.peer), context)? {
-                    Admission::Invalid(reason) => return Err(Failure::Invalid(reason)),
-                    admission => self.new_count += usize::from(admission == Admission::Accepted),
-                }
-            }
+            let count = self.count_batch_votes(self.votes.len() - remaining_count);
+            importer.pools.verify_ahead(
+                &mut importer.chain,
+                self.iter_encodings(count),
+                context.now,
+            );
+            self.import_votes(count, importer, context)?;
         }
         Ok(())
+    }
+
+    /// Imports the next batch with `results`. Without those, it adds the job for them to `jobs`, if one is needed.
+    fn advance_job(
+        &mut self,
+        (jobs, results): (&mut JobQueue<SignatureResults>, Option<SignatureResults>),
+        importer: &mut Importer,
+        context: &Context,
+    ) -> Result<(), Failure> {
+        let mut byte_count = 0;
+        let fitting_votes = self.iter_encodings(MAX_VOTES_PER_STEP).take_while(|(_, bytes)| {
+            let has_capacity = byte_count < MAX_JOB_BYTES;
+            byte_count += bytes.len();
+            has_capacity
+        });
+        let count = self.count_batch_votes(fitting_votes.count());
+        let Importer { chain, pools, .. } = importer;
+        if let Some(results) = results {
+            pools.set_signature_results(results);
+        } else {
+            let claims = pools.collect_claims(chain, self.iter_encodings(count), context.now);
+            if !claims.is_empty() {
+                jobs.add_job(move || Ok(claims.verify()));
+                return Ok(());
+            }
+        }
+        self.import_votes(count, importer, context)
     }
 }
 
@@ -82,16 +131,32 @@ impl Sync {
         self.vote_responses.push_back(VoteResponse { fetch, votes, new_count: 0 });
     }
 
+    /// Returns the job that verifies fetched votes, once.
+    pub fn take_vote_job(&mut self) -> Option<DiskJob> {
+        self.vote_job.take_job()
+    }
+
     /// Imports up to `MAX_VOTES_PER_STEP` votes of one response. Responses take turns.
     pub(super) fn import_queued_votes(
         &mut self,
         importer: &mut Importer,
         context: &mut Context,
     ) -> Result<(), StorageError> {
-        let Some(mut response) = self.vote_responses.pop_front() else { return Ok(()) };
+        let (jobs, scheme) = (&mut self.vote_job, importer.chain.get_config().signature_scheme);
+        let results = jobs.take_result()?;
+        let Some(mut response) = self.vote_responses.pop_front_if(|_| jobs.is_idle()) else {
+            return Ok(());
+        };
         importer.chain.set_lookup_origin(Origin::RequestedVotes);
-        let result = response.import_next_votes(importer, context);
+        let result = match importer.has_vote_jobs && is_batched(scheme, Topic::Aggregate) {
+            true => response.advance_job((jobs, results), importer, context),
+            false => response.import_next_votes(importer, context),
+        };
         importer.chain.set_lookup_origin(Origin::Gossip);
+        if !jobs.is_idle() {
+            self.vote_responses.push_front(response);
+            return Ok(());
+        }
         self.has_fetched_votes |= response.new_count > 0;
         self.is_poll_due = true;
         if result.is_ok() && !response.votes.is_empty() {

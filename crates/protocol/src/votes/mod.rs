@@ -20,6 +20,7 @@ mod packing;
 mod presence;
 #[cfg(test)]
 mod presence_tests;
+mod rank;
 mod repair;
 mod samples;
 mod seats;
@@ -48,7 +49,7 @@ use cassowary_types::{
 pub(crate) use self::aggregate::Aggregate;
 use self::attestations::{AttestationPool, Insertion};
 use self::batch::VoteVerifier;
-pub(crate) use self::batch::{SignatureResults, is_batched};
+pub(crate) use self::batch::{Claims, SignatureResults, is_batched};
 pub use self::bids::BidParent;
 use self::bids::BidPool;
 use self::limits::{
@@ -65,6 +66,7 @@ use self::outcome::{Validation, check_limit, ignore_unless, reject_unless, to_ou
 pub(crate) use self::presence::MAX_SIGNER_DISTANCE;
 use self::presence::PresencePool;
 pub use self::presence::{PresenceData, PresenceMessage, is_presence};
+pub(crate) use self::rank::{Urgency, VoteRank};
 pub use self::repair::{RepairCursors, SlotDigest};
 pub(crate) use self::samples::SlotSigners;
 use self::seats::{PtcPool, SyncPool};

@@ -23,7 +23,7 @@ use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::{Chain, LookupError, Subnets};
 
 /// Precedes a `PresenceMessage`. A vote starts with its first position, which is never this large.
-const PRESENCE_PREFIX: [u8; 8] = [0xff; 8];
+pub(super) const PRESENCE_PREFIX: [u8; 8] = [0xff; 8];
 /// Set in the head slot of a signer that counts in no quorum. Release 0.5.3 reads and writes the same bit.
 const SUSPECT_BIT: Slot = 1 << 63;
 /// Half of `MaxCommitteeSize`.

@@ -561,5 +561,7 @@ fn node_gives_each_vote_of_a_batch_its_own_verdict() {
         4 => Verdict::Ignore,
         _ => Verdict::Accept,
     };
-    assert_eq!(Vec::from_iter(verdicts), Vec::from_iter((0..9).map(|id| (id, get_verdict(id)))));
+    let mut verdicts = Vec::from_iter(verdicts);
+    verdicts.sort_by_key(|(id, _)| *id);
+    assert_eq!(verdicts, Vec::from_iter((0..9).map(|id| (id, get_verdict(id)))));
 }
