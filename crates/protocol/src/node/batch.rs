@@ -110,8 +110,10 @@ impl Node {
     fn take_votes(&mut self, urgency: Urgency, now: Timestamp) -> (Vec<QueuedVote>, Claims) {
         let votes = self.vote_queue.take_batch(urgency);
         let Importer { chain, pools, .. } = &mut self.importer;
+        pools.is_relayed = true;
         let claims =
             pools.collect_claims(chain, votes.iter().map(|it| (it.topic, &it.body[..])), now);
+        pools.is_relayed = false;
         (votes, claims)
     }
 
