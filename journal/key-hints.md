@@ -28,3 +28,15 @@ and two restarts 0.68 and 0.74, each including 24 s of running. The PSS was 70 t
 
 In the profile of that restart, checking the hints took about 30%, page faults 25%, and hashing, mostly of the keys, 13%. The check converts each point back to compare its sign;
 comparing bytes would save about two fifths of it. Storing the keys' subtree roots would save most of the hashing.
+
+## A joiner's square roots
+
+With a million keys that genesis lacks, a joiner spent 15.5 CPU seconds on square roots. A third were for exited validators, since the first use of a chunk, which cannot see
+the flags, raced with the background threads. A start now computes the missing chunks before it imports anything.
+
+| Option | Result |
+| --- | --- |
+| Fetch the hints from peers | Not built: 30 MB more, or 2.5 s of a home link, which is the joiner's bottleneck at that point |
+| **Eight square roots at once with AVX-512 IFMA** | 2.6 CPU seconds for about 630,000 keys, or 4.1 µs each against 15.6. Other CPUs keep `blst` |
+
+That is hand-written field arithmetic, but each result passes the same check as a hint from a file, and the keys are public. A bug in it could lose a hint, which is then computed at its use.

@@ -12,7 +12,6 @@ use arc_swap::ArcSwap;
 use cassowary_api::ChainStatus;
 use cassowary_state::{BeaconState, EncodedKeyHints};
 use cassowary_types::{KEY_HINT_BYTES, KEY_HINTS_FILE, SignatureScheme};
-use rayon::prelude::*;
 
 use crate::NodeOptions;
 use crate::priority::{BACKGROUND_NICENESS, create_priority_hook};
@@ -35,23 +34,17 @@ fn load_hints(state: &BeaconState, paths: &[&Path]) -> Vec<usize> {
         .collect()
 }
 
-/// Computes the hints that no other thread has needed yet. A node that catches up needs all of them.
 fn save_hints(state: &BeaconState, path: &Path, chunk_indices: &[usize]) -> io::Result<()> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    let lower_priority = create_priority_hook(BACKGROUND_NICENESS);
-    let thread_count = std::thread::available_parallelism()?.get().min(chunk_indices.len().max(1));
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
-    let pool = pool.start_handler(move |_| lower_priority()).build().map_err(io::Error::other)?;
-    let save_chunk = |index: &usize| {
+    chunk_indices.iter().try_for_each(|index| {
         file.write_all_at(
             state.encode_key_hints(*index).as_flattened(),
             (index * CHUNK_BYTES) as u64,
         )
-    };
-    pool.install(|| chunk_indices.par_iter().try_for_each(save_chunk))
+    })
 }
 
-/// Loads the stored hints of `state`, and starts a thread that saves the others and those of later validators.
+/// Loads or computes the hints of `state`, and starts a thread that saves the new ones and those of later validators.
 pub fn start_key_hints(
     options: &NodeOptions,
     state: Arc<BeaconState>,
@@ -63,6 +56,11 @@ pub fn start_key_hints(
     let path = options.data_directory.join(KEY_HINTS_FILE);
     let genesis_path = options.genesis_file.with_file_name(KEY_HINTS_FILE);
     let missing_indices = load_hints(&state, &[&genesis_path, &path]);
+    // One epoch of votes needs every chunk, and a first use would also compute the hints of exited validators.
+    if !missing_indices.is_empty() {
+        state.compute_key_hints(&missing_indices);
+    }
+    let lower_priority = create_priority_hook(BACKGROUND_NICENESS);
     let save_or_warn = move |state: &BeaconState, chunk_indices: &[usize]| {
         if let Err(error) = save_hints(state, &path, chunk_indices) {
             tracing::warn!(%error, "cannot write {KEY_HINTS_FILE}, so the next start will be slower");
@@ -70,6 +68,7 @@ pub fn start_key_hints(
         (state.get_validator_count(), state.get_key_chunk_count())
     };
     let run_thread = move || {
+        lower_priority();
         let (mut key_count, mut chunk_count) = save_or_warn(&state, &missing_indices);
         drop(state);
         loop {

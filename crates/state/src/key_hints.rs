@@ -32,6 +32,13 @@ impl FromIterator<Option<KeyHint>> for ChunkHints {
 }
 
 impl ChunkHints {
+    fn compute<'a>(keys: impl Iterator<Item = Option<&'a PublicKey>>) -> Self {
+        let keys = Vec::from_iter(keys);
+        let mut hints =
+            KeyHint::compute_all(&Vec::from_iter(keys.iter().flatten().copied())).into_iter();
+        keys.iter().map(|key| key.and_then(|_| hints.next()?)).collect()
+    }
+
     fn get(&self, offset: usize) -> Option<&KeyHint> {
         self.hints.get(self.mask.find_index(offset)?)
     }
@@ -54,7 +61,7 @@ impl SignerKey for RegisteredKey<'_> {
     fn find_hint(&self) -> Option<&KeyHint> {
         let chunk_index = self.index / CHUNK_KEYS;
         let compute_hints =
-            || self.list.get_chunk(chunk_index).iter().map(KeyHint::compute).collect();
+            || ChunkHints::compute(self.list.get_chunk(chunk_index).iter().map(Some));
         self.list.hints[chunk_index].get_or_init(compute_hints).get(self.index % CHUNK_KEYS)
     }
 }
@@ -83,12 +90,19 @@ impl BeaconState {
         Option::map(hints, |hints| cell.set(hints)).is_some()
     }
 
+    /// Computes the hints of the chunks that lack them, on all cores.
+    pub fn compute_key_hints(&self, chunk_indices: &[usize]) {
+        chunk_indices.par_iter().for_each(|index| _ = self.get_chunk_hints(*index));
+    }
+
+    fn get_chunk_hints(&self, chunk_index: usize) -> &ChunkHints {
+        self.registry.get_validator_keys().hints[chunk_index]
+            .get_or_init(|| ChunkHints::compute(self.iter_signing_keys(chunk_index)))
+    }
+
     /// Computes the hints of the chunk, unless it has them.
     pub fn encode_key_hints(&self, chunk_index: usize) -> EncodedKeyHints {
-        let list = self.registry.get_validator_keys();
-        let hints = list.hints[chunk_index].get_or_init(|| {
-            self.iter_signing_keys(chunk_index).map(|key| KeyHint::compute(key?)).collect()
-        });
+        let (list, hints) = (self.registry.get_validator_keys(), self.get_chunk_hints(chunk_index));
         let mut encoded = [[0; KEY_HINT_BYTES]; CHUNK_KEYS];
         for (offset, key) in list.get_chunk(chunk_index).iter().enumerate() {
             hints.get(offset).inspect(|hint| encoded[offset] = hint.encode(key));

@@ -4,11 +4,15 @@
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
+#[cfg(target_arch = "x86_64")]
+use alloy_primitives::aliases::U384;
 use alloy_primitives::hex;
 use blst::{MultiPoint, blst_fp, blst_p1_affine, min_pk as curve};
 use parking_lot::Mutex;
 
 use super::PublicKey;
+#[cfg(target_arch = "x86_64")]
+use super::square_root::{self, LANE_COUNT};
 
 pub const KEY_HINT_BYTES: usize = 48;
 /// The bits of a key's first byte that are not part of its x coordinate.
@@ -16,7 +20,7 @@ const FLAG_MASK: u8 = 0xe0;
 const COMPRESSION_FLAG: u8 = 0x80;
 /// Set if y exceeds `HALF_MODULUS`.
 const SIGN_FLAG: u8 = 0x20;
-const MODULUS: [u8; KEY_HINT_BYTES] = hex!(
+pub(super) const MODULUS: [u8; KEY_HINT_BYTES] = hex!(
     "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab"
 );
 const HALF_MODULUS: [u8; KEY_HINT_BYTES] = hex!(
@@ -60,6 +64,32 @@ impl KeyHint {
         (point != curve::PublicKey::default()).then(|| Self(blst_p1_affine::from(point).y))
     }
 
+    /// Is `compute` for each of `keys`, and several times as fast on a CPU with AVX-512 IFMA.
+    pub fn compute_all(keys: &[&PublicKey]) -> Vec<Option<Self>> {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx512ifma") {
+            // SAFETY: the CPU has the instructions.
+            #[allow(unsafe_code)]
+            let compute_lanes = |keys| unsafe { Self::compute_lanes(keys) };
+            return keys.chunks(LANE_COUNT).flat_map(compute_lanes).collect();
+        }
+        keys.iter().copied().map(Self::compute).collect()
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx512ifma")]
+    fn compute_lanes(keys: &[&PublicKey]) -> Vec<Option<Self>> {
+        let mut x_coordinates = [U384::ZERO; LANE_COUNT];
+        for (x, key) in x_coordinates.iter_mut().zip(keys) {
+            *x = U384::from_be_bytes(remove_flags(key));
+        }
+        let y_coordinates = square_root::compute_y_coordinates(x_coordinates);
+        let select_sign = |(key, y): (&&PublicKey, U384)| {
+            [y, square_root::MODULUS - y].iter().find_map(|y| Self::decode(key, &y.to_be_bytes()))
+        };
+        keys.iter().zip(y_coordinates).map(select_sign).collect()
+    }
+
     /// Returns `None` unless `bytes` encode the result of `compute`. It costs about a hundredth as much.
     #[allow(unsafe_code)]
     pub fn decode(key: &PublicKey, bytes: &[u8; KEY_HINT_BYTES]) -> Option<Self> {
@@ -80,10 +110,15 @@ impl KeyHint {
     }
 
     fn to_point(self, key: &PublicKey) -> curve::PublicKey {
-        let mut x = key.0.0;
-        x[0] &= !FLAG_MASK;
-        blst_p1_affine { x: convert_element(&x), y: self.0 }.into()
+        blst_p1_affine { x: convert_element(&remove_flags(key)), y: self.0 }.into()
     }
+}
+
+#[inline]
+fn remove_flags(key: &PublicKey) -> [u8; KEY_HINT_BYTES] {
+    let mut x = key.0.0;
+    x[0] &= !FLAG_MASK;
+    x
 }
 
 /// Returns the field element of the big-endian number `bytes`.
@@ -189,6 +224,31 @@ mod tests {
         let zero_key = PublicKey(alloy_primitives::FixedBytes::right_padding_from(&[0x80]));
         for y in [0, 2] {
             assert!(KeyHint::decode(&zero_key, &U384::from(y).to_be_bytes()).is_none());
+        }
+    }
+
+    #[test]
+    fn hints_of_many_keys_equal_those_of_each() {
+        let mut keys = Vec::from_iter((0..101).map(derive_key));
+        // About half of these are not on the curve, and some have invalid flags or exceed the modulus.
+        for index in 0..2000_u64 {
+            let mut key = keys[index as usize % 100];
+            key.0[..32]
+                .copy_from_slice(crate::hash::hash_parts(&[&index.to_le_bytes()]).as_slice());
+            key.0[0] = if index % 4 == 0 { key.0[0] } else { key.0[0] & 0x3f | COMPRESSION_FLAG };
+            keys.push(key);
+        }
+        let extreme_keys = [[0; KEY_HINT_BYTES], MODULUS, [0x1f; KEY_HINT_BYTES]];
+        for (mut bytes, flags) in
+            extreme_keys.into_iter().flat_map(|it| [0x80, 0xa0, 0xc0].map(|flags| (it, flags)))
+        {
+            bytes[0] |= flags;
+            keys.push(PublicKey(bytes.into()));
+        }
+        let hints = KeyHint::compute_all(&Vec::from_iter(&keys));
+        assert_eq!(hints.len(), keys.len());
+        for (key, hint) in keys.iter().zip(hints) {
+            assert_eq!(hint.map(|it| it.0), KeyHint::compute(key).map(|it| it.0), "{key:?}");
         }
     }
 

@@ -8,6 +8,8 @@ mod cache;
 mod cache_tests;
 mod curve;
 mod key_hint;
+#[cfg(target_arch = "x86_64")]
+mod square_root;
 mod stand_in;
 #[cfg(test)]
 mod tests;
