@@ -111,25 +111,22 @@ impl ManifestLog {
     fn write_records(
         &mut self,
         manifests: &[Arc<PeriodManifest>],
-        periods: impl Iterator<Item = Period>,
+        periods: impl Iterator<Item = Period> + Clone,
         is_compaction: bool,
     ) -> Result<(), StorageError> {
         self.sequence += 1;
-        let mut records = Vec::new();
-        for period in periods {
-            let value = (period, &*manifests[period as usize]);
-            let mut record = self.metadata.encode_record(self.sequence, &value);
-            record.resize(pad_length(record.len() as u64) as usize, 0);
-            self.record_lengths.insert(period, record.len() as u64);
-            records.push(record);
-        }
         for file in &self.files {
             if is_compaction {
                 file.set_length(0)?;
             }
             let mut offset = pad_length(file.get_length()?);
-            for record in &records {
-                file.write_at(offset, record)?;
+            // Each copy encodes them again, since all records together take 17 KB a period.
+            for period in periods.clone() {
+                let value = (period, &*manifests[period as usize]);
+                let mut record = self.metadata.encode_record(self.sequence, &value);
+                record.resize(pad_length(record.len() as u64) as usize, 0);
+                self.record_lengths.insert(period, record.len() as u64);
+                file.write_at(offset, &record)?;
                 offset += record.len() as u64;
             }
             file.sync()?;
