@@ -35,7 +35,9 @@ A successor found all of its share in 5 s at the median, and in 103 s at most. T
 | Inverse to its share, times 16 once it has delivered, and a quarter for each fruitless dial (chosen) | 625, 2,175; 4.9 | 1,950, 13,225 |
 
 With the inverse, each identity gets the same number of dials over all segments, so an attacker's third of the identities gets a third of the dials. It also spares the largest stakers.
-It does nothing against seeds that are picked for one segment, as expected: those identities look like followers. That segment stays readable and is slow, which misses the 10 s.
+It does nothing against seeds that are picked for one segment, as expected: those identities look like followers. Under 3% of the dials then reach an honest holder, so only their rate helps.
+Doubling the dials after a second alone gave 13.4 and 12.1 s in two seeds, since a read asked only 16 silent holders a second. With twice that rate too, the p99 is 7.5 s.
+Dialling large shares first would beat this attacker, but on paper not one that gives a quarter of its identities a large share.
 Only cold nodes were modelled. The factor for nodes that have delivered should help a node that reads often, and is not measured by itself.
 
 Rejected on paper:

@@ -23,6 +23,8 @@ pub const SPEEDUP_FACTOR: u32 = 2;
 pub const ROUND_TRIPS_PER_RESPONSE: u32 = 4;
 /// Copies of one piece go to silent, unproven peers at this many for each `min_delay`.
 pub const SILENT_COPIES_PER_DELAY: u32 = 4;
+/// The same for a read, which may have to pass a hundred false holders within seconds.
+pub const SILENT_READ_COPIES_PER_DELAY: u32 = 8;
 /// This many of the oldest silent requests are displaced last, so that a peer of any latency can deliver.
 pub const RETAINED_SILENT_REQUESTS: usize = 2;
 /// One trial may run, and one more for each this many requests that are receiving.

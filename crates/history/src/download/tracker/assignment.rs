@@ -128,6 +128,13 @@ impl<S: Subject> RequestTracker<S> {
             && (request.reserved_bytes <= max_bytes || peer.oversized_bytes > max_bytes)
     }
 
+    fn get_silent_copy_count(&self) -> u32 {
+        match self.options.urgency {
+            Urgency::Interactive => SILENT_READ_COPIES_PER_DELAY,
+            Urgency::Bulk | Urgency::CatchUp => SILENT_COPIES_PER_DELAY,
+        }
+    }
+
     fn get_hedging_delay(&self, peer: &Peer) -> Duration {
         self.options.min_delay.max(SPEEDUP_FACTOR * peer.response_time)
     }
@@ -149,7 +156,7 @@ impl<S: Subject> RequestTracker<S> {
         request.send_time
             + match request.is_suspect {
                 is_suspect if is_reliable && (is_suspect || is_oversized_probe) => Duration::ZERO,
-                true => delay / SILENT_COPIES_PER_DELAY,
+                true => delay / self.get_silent_copy_count(),
                 false => delay,
             }
     }
@@ -326,7 +333,7 @@ impl<S: Subject> RequestTracker<S> {
         };
         self.requests.insert(new.id, request);
         // Peers that have had their offer may be able to repeat this request.
-        timer.is_due(now + self.options.min_delay / SILENT_COPIES_PER_DELAY);
+        timer.is_due(now + self.options.min_delay / self.get_silent_copy_count());
     }
 
     /// Cancels each copy of a silent request that has since begun to arrive and is not behind.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cassowary_history::download::SILENT_READ_COPIES_PER_DELAY;
 use cassowary_types::Timestamp;
 use cassowary_types::p2p::Offense;
 use cassowary_types::share::Segment;
@@ -111,8 +112,9 @@ impl ShareNetwork {
                 break;
             }
             read.asked_servers.insert(server);
-            read.next_request_at =
-                now + HEDGE_DELAY / if read.asked_servers.len() == 1 { 1 } else { 4 };
+            read.next_request_at = now
+                + HEDGE_DELAY
+                    / if read.asked_servers.len() == 1 { 1 } else { SILENT_READ_COPIES_PER_DELAY };
             self.record_request(index, server);
             let node = &self.nodes[server];
             let byte_count =
