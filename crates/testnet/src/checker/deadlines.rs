@@ -125,9 +125,10 @@ fn count_missing_bytes(
         let outage_slots = faults.iter().map(|fault| fault.slots.end - fault.slots.start);
         return outage_slots.fold(process.start_slot, f64::max) * payload_bytes;
     }
-    let checkpoint_age_slots = (CHECKPOINT_AGE_EPOCHS + class.checkpoint_spread_epochs)
-        * SLOTS_PER_EPOCH
-        + scenario.history_slots % SLOTS_PER_EPOCH;
+    let checkpoint_age_slots =
+        (CHECKPOINT_AGE_EPOCHS + class.checkpoint_age_epochs + class.checkpoint_spread_epochs)
+            * SLOTS_PER_EPOCH
+            + scenario.history_slots % SLOTS_PER_EPOCH;
     let (record_count, payload_count) = match milestone {
         Milestone::FirstHead => (0, checkpoint_age_slots),
         Milestone::CompleteHistory => {

@@ -96,8 +96,12 @@ pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
     let Analysis { run, timeline, .. } = analysis;
     let (mut completion_times_us, mut is_complete, mut downloads) =
         (HashMap::new(), HashMap::new(), HashMap::new());
+    let mut share_downloads = HashMap::new();
     for record in run.records {
         match &record.observation {
+            Observation::ShareStored { byte_count } => {
+                share_downloads.entry(record.process).or_insert((record.time_us, *byte_count));
+            }
             Observation::Status(status) => {
                 is_complete.insert(record.process, status.is_history_complete);
                 if status.is_history_complete {
@@ -145,7 +149,9 @@ pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
         let verified_ms = get_elapsed_ms(completion_times_us.get(&process.index).copied());
         report.add_count("joiners_completed", verified_ms.is_finite().into());
         let download = downloads.get(&process.index).map(|byte_count| *byte_count as f64);
+        let share_time_us = share_downloads.get(&process.index).map(|(time_us, _)| *time_us);
         for (name, value) in [
+            ("join_to_share_ms", Some(get_elapsed_ms(share_time_us))),
             ("join_to_head_ms", Some(head_ms)),
             ("join_to_verified_ms", Some(verified_ms)),
             (
@@ -161,5 +167,8 @@ pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
         }
     }
     report.add_figure("join_bandwidth_bound_ms", bound_ms);
+    let smallest_share = share_downloads.values().map(|(_, byte_count)| *byte_count).min();
+    let share_bound_ms = smallest_share.map(|byte_count| rates.compute_join_bound_ms(byte_count));
+    report.add_figure("join_share_bound_ms", share_bound_ms.filter(|it| it.is_normal()));
     figures.into_iter().for_each(|(name, values)| report.add_figure(name, values));
 }

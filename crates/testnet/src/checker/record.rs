@@ -95,6 +95,10 @@ pub enum Observation {
     Downloaded {
         byte_count: u64,
     },
+    /// The same when it also had its blocks and its share.
+    ShareStored {
+        byte_count: u64,
+    },
     /// What the node has received from peers since it started.
     Traffic {
         byte_count: u64,

@@ -202,13 +202,14 @@ impl Recorder {
         let mut ranges: Ranges = serde_json::from_slice(&stored_ranges).unwrap_or_default();
         let mut previous: Option<StatusSample> = None;
         let (mut banned_peers, mut stage_name) = (HashSet::new(), String::new());
+        let mut awaits_share = self.plan.processes[self.sink.process].role == Role::Joiner;
         let get_stage = |status: &StatusSample| (status.head.is_some(), status.is_history_complete);
         loop {
             // All recorders poll at the same instants, so that their digests can be compared.
             let now = read_system_time();
             let (poll_time, poll_index) = get_next_poll(scenario, self.start_time, now);
             let previous_stage = previous.as_ref().map(get_stage);
-            let is_regular = previous_stage == Some((true, true))
+            let is_regular = (previous_stage == Some((true, true)) && !awaits_share)
                 || now < self.start_time
                 || poll_time < now + JOIN_POLL_INTERVAL;
             tokio::time::sleep(if is_regular { poll_time - now } else { JOIN_POLL_INTERVAL }).await;
@@ -224,13 +225,17 @@ impl Recorder {
             };
             let sample = convert_status(&status);
             self.record_stage(response_time, &mut stage_name, get_stage_name(&status)).await;
+            if awaits_share && status.history.share_complete {
+                awaits_share = false;
+                self.record_download(|byte_count| Observation::ShareStored { byte_count }).await;
+            }
             self.record_ranges(response_time, &mut ranges, status.history.verified_ranges).await;
             if previous_stage != Some(get_stage(&sample)) {
                 self.record_status(response_time, sample).await;
                 if sample.is_history_complete
                     && previous.is_none_or(|last| !last.is_history_complete)
                 {
-                    self.record_download().await;
+                    self.record_download(|byte_count| Observation::Downloaded { byte_count }).await;
                 }
             } else if !is_regular || response_time > request_time + MAX_STATUS_LATENCY {
                 continue;
@@ -358,12 +363,12 @@ impl Recorder {
         metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     }
 
-    async fn record_download(&self) {
+    async fn record_download(&self, create_observation: fn(u64) -> Observation) {
         if self.plan.processes[self.sink.process].role == Role::Joiner
             && let Some(byte_count) =
                 self.read_counter("cassowary_history_downloaded_bytes_total").await
         {
-            self.sink.record(Observation::Downloaded { byte_count }).await;
+            self.sink.record(create_observation(byte_count)).await;
         }
     }
 

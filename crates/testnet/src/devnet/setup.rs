@@ -115,10 +115,14 @@ impl Setup<'_> {
 
     /// Returns the checkpoint that `process` joins from, or falls back on after losing its disk.
     fn get_checkpoint(&self, process: &ProcessPlan) -> anyhow::Result<Checkpoint> {
-        let spread = self.plan.get_class(process).checkpoint_spread_epochs as usize;
-        let age = process.member_index % (spread + 1);
+        let class = self.plan.get_class(process);
+        let spread = class.checkpoint_spread_epochs as usize;
+        let age = class.checkpoint_age_epochs as usize + process.member_index % (spread + 1);
         let checkpoints = self.history.get_checkpoints();
-        ensure!(age < checkpoints.len(), "checkpoint_spread_epochs exceeds the generated history");
+        ensure!(
+            age < checkpoints.len(),
+            "a checkpoint {age} epochs old precedes the generated history"
+        );
         Ok(checkpoints[checkpoints.len() - 1 - age])
     }
 

@@ -105,7 +105,10 @@ fn payloads_are_grouped_by_size_and_seal_beside_their_bounds() {
 fn join_bound_takes_the_lower_of_link_and_limit() {
     let mut fixture = create_linked_fixture();
     fixture.add(JOINER, 1.0, Observation::Downloaded { byte_count: 25_000_000 });
+    fixture.add(JOINER, 2.0, Observation::ShareStored { byte_count: 50_000_000 });
     assert_eq!(fixture.assert_passes().figures["join_bandwidth_bound_ms"].max, 2000.0);
+    assert_eq!(fixture.assert_passes().figures["join_share_bound_ms"].max, 4000.0);
+    assert!(fixture.assert_passes().figures["join_to_share_ms"].max.is_finite());
     fixture.plan.scenario.classes[0].upload_mbit = Some(10);
     assert_eq!(fixture.assert_passes().figures["join_bandwidth_bound_ms"].max, 10_000.0);
 }

@@ -50,7 +50,9 @@ pub struct NodeClass {
     pub has_history: bool,
     /// Run slots over which the members start. Zero starts them before the run, or a joiner with it.
     pub start_slots: [u64; 2],
-    /// The members' checkpoints are spread over this many epochs before the last finalized one.
+    /// The epochs from the first member's checkpoint to the last finalized one.
+    pub checkpoint_age_epochs: u64,
+    /// The other members' checkpoints are up to this many epochs older.
     pub checkpoint_spread_epochs: u64,
     /// The members' emulated access links, assigned in rotation.
     pub links: Vec<LinkSetting>,
@@ -101,6 +103,7 @@ impl NodeClass {
             builder_behaviours: Vec::new(),
             has_history: true,
             start_slots: [0, 0],
+            checkpoint_age_epochs: 0,
             checkpoint_spread_epochs: 0,
             links: Vec::new(),
             regions: Vec::new(),
