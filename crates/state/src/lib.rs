@@ -55,7 +55,7 @@ pub use transition::{
     SignatureCheck, StalledBlock, VerifiedBlock, VoteReward, admit_operation,
     apply_authenticated_blocks, apply_block, check_attestation, check_attester_slashing, check_bid,
     check_bid_funds, check_operation, check_payload_attestation, check_proposer_slashing,
-    complete_block, derive_stalled_blocks, find_new_participants, process_slots, select_operations,
-    verify_blocks,
+    complete_block, derive_stalled_blocks, find_new_participants, process_slots, replay_blocks,
+    select_operations, verify_blocks,
 };
 pub use validator::{Validator, ValidatorStatus};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cassowary_state::{Anchor, Registry, apply_block};
+use cassowary_state::{Anchor, Registry, replay_blocks};
 use cassowary_storage::MAX_REPLAY_EPOCHS;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{Checkpoint, Epoch, Root, TreeHash, get_start_slot};
@@ -83,9 +83,7 @@ impl JobContext {
                 return None;
             }
             blocks.retain(|block| block.message.slot <= get_start_slot(checkpoint.epoch));
-            for block in &blocks {
-                apply_block(&mut state, block, &self.config, false).ok()?;
-            }
+            state = replay_blocks(state, &blocks, &self.config).ok()?;
             block = Arc::new(blocks.pop()?);
         }
         Some(Anchor { checkpoint, block, state: Arc::new(state) })

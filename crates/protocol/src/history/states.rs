@@ -1,6 +1,6 @@
 //! Decides which checkpoint states this node serves, and bounds the work of rebuilding them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,8 +34,9 @@ pub(super) struct ServedStates {
     snapshots: SnapshotStore,
     finalized: Option<Anchor>,
     cache: StateCache,
-    /// In the order of the first requests. It holds each of the served epochs at most once.
-    queue: VecDeque<QueuedReplay>,
+    /// Replays sweep through these epochs in ascending order, so each continues from the state of the last.
+    queue: BTreeMap<Epoch, QueuedReplay>,
+    last_replay_epoch: Epoch,
     /// The checkpoint of the one running replay, and its start.
     replay: Option<(Checkpoint, Timestamp)>,
     next_replay_time: Timestamp,
@@ -54,6 +55,7 @@ impl ServedStates {
             finalized,
             cache,
             queue,
+            last_replay_epoch: 0,
             replay,
             next_replay_time,
             retry_times,
@@ -116,25 +118,23 @@ impl ServedStates {
         let retry_time = self.retry_times.get(&checkpoint.epoch).copied();
         if retry_time.map_or(request.start_replay, |time| time <= now) && !is_running {
             let replay = QueuedReplay { checkpoint, base_epoch, request_time: now };
-            match self.queue.iter_mut().find(|queued| queued.checkpoint.epoch == checkpoint.epoch) {
-                Some(queued) => *queued = replay,
-                None => self.queue.push_back(replay),
-            }
+            self.queue.insert(checkpoint.epoch, replay);
         }
         let is_announced = base_epoch.is_some() && retry_time.is_none();
         is_announced.then_some(CheckpointStatus::NeedsReplay).ok_or(Refusal::Unavailable)
     }
 
-    /// Starts the oldest queued replay if the limits allow it, and drops idle states. The repeated
+    /// Starts the next queued replay if the limits allow it, and drops idle states. The repeated
     /// requests of the waiting peers take the role of a timer for the queue.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Timestamp) {
-        self.queue.retain(|queued| now < queued.request_time + REPLAY_REQUEST_TIMEOUT);
+        self.queue.retain(|_, queued| now < queued.request_time + REPLAY_REQUEST_TIMEOUT);
         let is_idle = self.replay.is_none() && self.next_replay_time <= now;
         if let Some(finalized) = self.finalized.as_ref().filter(|_| is_idle)
-            && let Some(QueuedReplay { checkpoint, base_epoch, .. }) =
-                self.queue.pop_front_if(|_| self.cache.has_room(now))
+            && self.cache.has_room(now)
+            && let Some(&epoch) = self.queue.keys().min_by_key(|it| **it <= self.last_replay_epoch)
+            && let Some(QueuedReplay { checkpoint, base_epoch, .. }) = self.queue.remove(&epoch)
         {
-            self.replay = Some((checkpoint, now));
+            (self.replay, self.last_replay_epoch) = (Some((checkpoint, now)), epoch);
             metrics::counter!("cassowary_history_state_replays_total").increment(1);
             let registry = finalized.state.get_registry().clone();
             let base =

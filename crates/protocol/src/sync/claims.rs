@@ -192,9 +192,18 @@ impl Claims {
         let missing_head = (self.status.leaves.first().copied())
             .filter(|head| is_missing(*head, chain))
             .filter(|_| !self.failed_classes.contains(&FetchClass::HeadBlocks));
+        // The head's blocks then join the queue, and their votes cover the last finalized ones.
+        let is_finality_queued = query.queued_count > 0
+            && !self.is_on_other_chain
+            && query.last_block.is_some_and(|it| {
+                it.root == finalized.root || it.slot >= get_start_slot(finalized.epoch)
+            });
         match (query.class, missing_head) {
             _ if self.failed_classes.contains(&query.class) => Selection::Exhausted,
-            (FetchClass::HeadBlocks, _) if is_far_ahead => {
+            (FetchClass::HeadBlocks, None) if is_far_ahead && is_finality_queued => {
+                Selection::Blocked
+            }
+            (FetchClass::HeadBlocks, _) if is_far_ahead && !is_finality_queued => {
                 self.offer_finalized_blocks(query, chain)
             }
             (FetchClass::HeadBlocks, Some(head)) if query.needs_blocks(head.slot) => {
@@ -235,7 +244,9 @@ impl Claims {
 
     fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Selection<Subject> {
         let end_slot = get_start_slot(self.status.finalized.epoch);
-        if !query.needs_blocks(end_slot) {
+        let is_continuation_unknown = self.is_on_other_chain && query.queued_count > 0;
+        if is_continuation_unknown || !query.needs_blocks(end_slot.saturating_add(SLOTS_PER_EPOCH))
+        {
             return Selection::Blocked;
         }
         let shared_block = query.last_block.filter(|_| !self.is_on_other_chain);

@@ -248,6 +248,22 @@ fn votes_cover_no_block_that_is_not_their_ancestor() {
 }
 
 #[test]
+fn replay_yields_the_last_state_only_if_that_has_the_root_of_its_block() {
+    let Fixture { builder, built } = &Fixture::new(SignatureScheme::StandIn);
+    let mut blocks = Vec::from_iter(built.iter().map(|it| (*it.block).clone()));
+    let replay = |blocks: &[_]| {
+        let genesis = BeaconState::clone(&builder.get_anchor().state);
+        replay_blocks(genesis, blocks, builder.get_config()).map(|state| state.compute_root())
+    };
+    assert_eq!(replay(&blocks), Ok(built[BLOCK_COUNT - 1].header.state_root));
+    for index in [BLOCK_COUNT - 1, 40] {
+        blocks.truncate(index + 2);
+        blocks[index].message.state_root = built[0].root;
+        assert!(replay(&blocks).is_err(), "block {index}");
+    }
+}
+
+#[test]
 fn wrong_state_root_is_found_by_the_import() {
     let Fixture { builder, built } = &Fixture::new(SignatureScheme::StandIn);
     let (genesis, config) = (&builder.get_anchor().state, builder.get_config());

@@ -7,7 +7,7 @@ use cassowary_types::*;
 
 use super::duties::mix_randao;
 use super::verifier::{DeferredSignatures, SignatureCheck, Verifier};
-use super::{check_bid, check_payload_attestation, process_slots};
+use super::{advance_slots, check_bid, check_payload_attestation, process_slots};
 use crate::fields::merkleize_fields;
 use crate::hashed::Hashed;
 use crate::{BeaconState, BlockError};
@@ -51,6 +51,24 @@ pub fn apply_block(
     };
     *state = post_state;
     Ok(applied)
+}
+
+/// Returns the post-state of the chain `blocks`, whose signatures are known to be valid. Only the last state is hashed,
+/// and its root commits to those of the others.
+pub fn replay_blocks(
+    mut state: BeaconState,
+    blocks: &[SignedBeaconBlock],
+    config: &NetworkConfig,
+) -> Result<BeaconState, BlockError> {
+    let verifier = Verifier { config, check: SignatureCheck::Skipped };
+    let mut latest_header = state.get_latest_block_header();
+    for block in blocks {
+        let header = block.message.compute_header();
+        state.apply_without_root(latest_header, &header, &block.message.body, verifier)?;
+        latest_header = header;
+    }
+    let (actual, expected) = (latest_header.state_root, state.get_latest_block_header().state_root);
+    if actual == expected { Ok(state) } else { Err(BlockError::StateRoot { actual, expected }) }
 }
 
 /// Returns the post-state of `block`, and the signatures of its body for the caller to verify.
@@ -112,7 +130,7 @@ fn process_block(
 }
 
 impl BeaconState {
-    pub(super) fn check_slot_order(&self, header: &BeaconBlockHeader) -> Result<(), BlockError> {
+    fn check_slot_order(&self, header: &BeaconBlockHeader) -> Result<(), BlockError> {
         let parent_slot = self.fields.latest_block_header.slot;
         if header.slot <= parent_slot {
             return Err(BlockError::SlotNotAfterParent { slot: header.slot, parent_slot });
@@ -120,8 +138,21 @@ impl BeaconState {
         Ok(())
     }
 
+    /// Applies the child of `parent_header` without hashing a state. After an error, the state is unusable.
+    pub(super) fn apply_without_root(
+        &mut self,
+        parent_header: BeaconBlockHeader,
+        header: &BeaconBlockHeader,
+        body: &BeaconBlockBody,
+        verifier: Verifier,
+    ) -> Result<(), BlockError> {
+        self.check_slot_order(header)?;
+        advance_slots(self, parent_header, header.slot, verifier.config)?;
+        self.process_body(header, body, verifier).map(drop)
+    }
+
     /// Applies a block of the state's slot, and returns the branch of its parent that it extends.
-    pub(super) fn process_body(
+    fn process_body(
         &mut self,
         header: &BeaconBlockHeader,
         body: &BeaconBlockBody,

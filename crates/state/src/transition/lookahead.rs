@@ -17,7 +17,7 @@ use cassowary_types::{
 };
 use rayon::prelude::*;
 
-use super::advance_slots;
+use super::proofs::verify_deposits_ahead;
 use super::verifier::{DeferredSignatures, SignatureCheck, Verifier};
 use crate::{BeaconState, BlockError, Committee};
 
@@ -129,6 +129,10 @@ impl Lookahead {
                         if !is_rejected(batch_start) && !batch.verify(&registry, scheme) {
                             reject(batch_start);
                         }
+                        for it in blocks[batch_start..=index].iter().filter(|_| !is_rejected(index))
+                        {
+                            verify_deposits_ahead(&it.block.message, &registry, config);
+                        }
                     });
                     batch_start = index + 1;
                 }
@@ -162,10 +166,8 @@ impl Lookahead {
         config: &NetworkConfig,
     ) -> Result<IncludedVotes<'a>, BlockError> {
         let (state, body, signatures) = (&mut self.state, &block.message.body, RefCell::default());
-        state.check_slot_order(header)?;
-        advance_slots(state, self.latest_header, header.slot, config)?;
         let verifier = Verifier { config, check: SignatureCheck::Deferred(&signatures) };
-        state.process_body(header, body, verifier)?;
+        state.apply_without_root(self.latest_header, header, body, verifier)?;
         self.latest_header = *header;
         let attestations = (body.attestations.iter())
             .map(|vote| Ok((vote, state.get_committee(vote.data.slot)?)))

@@ -28,7 +28,7 @@ use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_EPOCH, SLOTS_PER_PE
 use cassowary_types::{BeaconBlockHeader, NetworkConfig, Slot, TreeHash};
 
 pub use attestation::{check_attestation, find_new_participants};
-pub use block::{AppliedBlock, apply_block, complete_block};
+pub use block::{AppliedBlock, apply_block, complete_block, replay_blocks};
 pub use ledger_operations::{admit_operation, check_operation, select_operations};
 pub use lookahead::{AuthenticatedBlock, COVERING_BLOCK_COUNT, Lookahead};
 pub use operations::{check_bid, check_payload_attestation};

@@ -6,7 +6,7 @@ use cassowary_types::{BeaconBlockHeader, NetworkConfig, SignedBeaconBlock, get_e
 use rayon::prelude::*;
 
 use super::block::{apply_deferring_signatures, process_and_check_root};
-use super::proofs::{PossessionClaim, verify_possession_claims};
+use super::proofs::verify_deposits_ahead;
 use super::verifier::{SignatureCheck, Verifier};
 use super::{AuthenticatedBlock, process_slots};
 use crate::{BeaconState, StateError};
@@ -38,11 +38,7 @@ pub fn verify_blocks(
             scope.spawn(move |_| {
                 signatures.add_proposer_signature(&header, block.signature, config);
                 *is_signed = signatures.verify(&registry, config.signature_scheme);
-                // The epoch transition that registers these deposits then finds their results cached.
-                for operation in &block.message.body.operations {
-                    let claims = PossessionClaim::from_operation(&operation.message, config);
-                    verify_possession_claims(&claims, &registry, config.signature_scheme);
-                }
+                verify_deposits_ahead(&block.message, &registry, config);
             });
             Some(post_state)
         })

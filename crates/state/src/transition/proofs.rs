@@ -78,6 +78,18 @@ pub(super) fn verify_possession_claims(
     }
 }
 
+/// Caches the results of the deposits in `block`, for the epoch transition that registers them.
+pub(super) fn verify_deposits_ahead(
+    block: &BeaconBlock,
+    registry: &Registry,
+    config: &NetworkConfig,
+) {
+    for operation in &block.body.operations {
+        let claims = PossessionClaim::from_operation(&operation.message, config);
+        verify_possession_claims(&claims, registry, config.signature_scheme);
+    }
+}
+
 impl BeaconState {
     /// Checks the signature of `operation`, whose subjects are registered, for a block of the state's epoch.
     pub(super) fn verify_operation_signature(

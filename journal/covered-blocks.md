@@ -1,0 +1,65 @@
+# Forward sync with covered blocks
+
+## Problem
+
+Under BLS, [forward sync](forward-sync.md) imported 220 blocks a second on 4 cores, against a target of 2,000, which leaves 2 ms of CPU time a block. Summing a committee's
+9,375 keys alone takes 3.4 ms, so no batching can reach that. Signatures have to be omitted, and none that is invalid may be accepted.
+
+| Operation on one core | µs |
+| --- | --- |
+| Hash a message to the curve | 210 |
+| Decompress a signature; check its subgroup | 33; 62 |
+| One pair of a Miller loop; the final exponentiation | 216; 475 |
+| A 64-bit coefficient on a key; on a signature among 32 | 43; 32 |
+| Add a key to a sum | 0.36 |
+
+## What is omitted
+
+A block is covered once two thirds of the stake have voted for it or a descendant. Some of those validators are honest and have accepted everything under its root.
+
+| Signature | ms a block in a batch | Decision |
+| --- | --- | --- |
+| Attestations, PTC votes, sync aggregate | Over 6 | Omitted |
+| RANDAO reveal; a bid that pays nothing | 0.15; 0.37 | Omitted. The first version verified them, and two more changes were needed anyway |
+| The proposer's | 0.59 | Verified at once, since the root omits it. A lazy check before serving would save nothing over a node's life, and needs a second state for every stored block |
+| Paid bids, operations, slashings | 0.37 for a bid | Verified, so that even two thirds cannot take funds. That costs a chain of version 2 a sixth of its rate |
+| Deposits' proofs | 0.85 each | Verified. They decide the state, and an unproven key could cancel the others in a covering vote |
+| Envelopes' | | Unchanged. A node that is far behind fetches no payloads |
+
+The weights are those of the node's finalized state. An unfinalized parent's would not do: the inactivity leak gives a minority two thirds of its own fork.
+
+## How the votes are found
+
+Covering votes come after the covered blocks, and their committees depend on the state there.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the post-states until the cover is known | 2.6 MB an epoch with 300,000 validators, and about 20 MB with a million. A window of 256 blocks still spends 0.7 ms a block on its cover |
+| Import at once, and withhold the head and finality | Fork choice, the stores and the server would each need a state for unverified blocks |
+| Derive the committees from the RANDAO reveals alone | Exits and activations change them after five epochs |
+| A peer sends a certificate with validator indices | A new message of about 170 KB, which 0.5.3 cannot serve |
+| **A second transition without hashing runs ahead, as a job** | Chosen. It holds one state, costs 0.3 ms a block, and only names the signers |
+
+The job verifies its last 22 to 32 blocks in full, and those include the covering votes. So nothing carries over between jobs but the state. That tail costs about 170 ms,
+which is why up to eight responses wait. Its state has private caches, since forged votes can give an index another key. The stand-in scheme takes the same path, so every
+simulator family runs it.
+
+## Each change
+
+`bench sync --signatures bls`, development builds on a loaded machine, one run each:
+
+| Build | Blocks a second | CPU s for 20,188 blocks |
+| --- | --- | --- |
+| Before (release, 2,943 blocks) | 218 to 237 | |
+| Votes omitted | 947 | 74 |
+| Also RANDAO reveals and unpaid bids (10 s by the table), and no second check of the proposer when a block is archived (12 s) | 1,389 | 49 |
+| The next request leaves before an import step, and asks for all 256 blocks | 1,647 | 45 |
+
+Without the last change, one response arrived for every two steps of 128 blocks, so the queue never filled and a job had 400 blocks.
+
+The stand-in rose from 2,079 to 2,459 blocks a second, since the head thread no longer sums keys. Its peak memory rose from 123 to 193 MiB.
+
+## What stays slow
+
+- Below two thirds of participation nothing is covered. The job then wastes a tenth, and the blocks take the old path.
+- One forged signature makes the job repeat the blocks before it once. Up to 32 blocks are then verified in full to name the sender.
