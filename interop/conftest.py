@@ -35,3 +35,8 @@ def network() -> Iterator[Network]:
         # The tests interrupt the run, so its outcome is never "passed".
         report = json.loads((Path(directory) / "report.json").read_text())
         assert report["violation_count"] == 0, report["violations"]
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Runs the tests with execution clients before `network` starts, which has a fixed length."""
+    items.sort(key=lambda item: item.path.name != "test_engine.py")

@@ -27,7 +27,7 @@ use crate::store::StoreError;
 use crate::{EngineError, node};
 
 const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const BUILT_DIRECTORY: &str = "built";
 
 pub struct BuildOptions {
@@ -53,7 +53,7 @@ async fn wait_for_client(client: &EngineClient) -> Result<ExecutionConfig, CallE
         match client.get_config().await {
             Err(error @ (CallError::Transport { .. } | CallError::Status { code: 500.., .. })) => {
                 if log_time <= Instant::now() {
-                    log_time = Instant::now() + PROGRESS_INTERVAL;
+                    log_time = Instant::now() + WARNING_INTERVAL;
                     tracing::warn!(%error, "waiting for the execution client");
                 }
                 tokio::time::sleep(CONNECT_INTERVAL).await;
@@ -99,35 +99,6 @@ pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineErro
     }
 }
 
-/// Logs each head, and while the client catches up only some.
-struct HeadLog {
-    view: Option<NodeView>,
-    /// When `view` arrived.
-    view_time: Instant,
-    /// The time since then that the client has spent on calls.
-    client_duration: Duration,
-    call_start_time: Instant,
-    progress_time: Instant,
-}
-
-impl HeadLog {
-    fn record_response(&mut self) {
-        self.client_duration += self.call_start_time.max(self.view_time).elapsed();
-    }
-
-    fn log_head(&mut self, head: ExecutionHead, finalized_number: u64, is_current: bool) {
-        let ExecutionHead { hash, number, slot } = head;
-        if is_current {
-            let client_us = self.client_duration.as_micros() as u64;
-            tracing::info!(slot, number, %hash, finalized_number, client_us, "execution head");
-        } else if self.progress_time <= Instant::now() {
-            self.progress_time = Instant::now() + PROGRESS_INTERVAL;
-            let head_slot = self.view.map(|view| view.head.slot);
-            tracing::info!(slot, head_slot, number, "catching up");
-        }
-    }
-}
-
 struct Driver<'a> {
     network: &'a NetworkConfig,
     node: &'a ApiClient,
@@ -143,13 +114,8 @@ impl Driver<'_> {
         mut build_requests: mpsc::Receiver<BuildRequest>,
     ) -> Result<Infallible, StoreError> {
         let start_time = Instant::now();
-        let mut log = HeadLog {
-            view: None,
-            view_time: start_time,
-            client_duration: Duration::ZERO,
-            call_start_time: start_time,
-            progress_time: start_time,
-        };
+        // The client's own time since the last view, and when its current part began.
+        let (mut client_duration, mut client_start_time) = (Duration::ZERO, start_time);
         let mut tasks = FuturesUnordered::<BoxFuture<Result<Event, StoreError>>>::new();
         let (mut replies, mut last_build_id, mut call_id) = (HashMap::new(), 0, None);
         loop {
@@ -161,7 +127,7 @@ impl Driver<'_> {
                         tasks.push(result.map(move |it| Ok(Event::from_result(id, it))).boxed());
                     }
                     Action::SendToClient { id, request } => {
-                        (call_id, log.call_start_time) = (Some(id), Instant::now());
+                        (call_id, client_start_time) = (Some(id), Instant::now());
                         let result = self.client.send_request(request, self.fork);
                         tasks.push(result.map(move |it| Ok(Event::from_result(id, it))).boxed());
                     }
@@ -174,17 +140,18 @@ impl Driver<'_> {
                         let request: Option<BuildRequest> = replies.remove(&build_id);
                         _ = request.map(|request| request.reply.send(content));
                     }
-                    Action::ReportHead { head, finalized_number, is_current } => {
-                        log.log_head(head, finalized_number, is_current)
+                    Action::ReportHead { head, finalized_number } => {
+                        let ExecutionHead { hash, number, slot } = head;
+                        let client_us = client_duration.as_micros() as u64;
+                        tracing::info!(slot, number, %hash, finalized_number, client_us, "execution head");
                     }
                 }
             }
             let event = tokio::select! {
                 Some(result) = tasks.next() => result?,
                 Ok(()) = views.changed() => {
-                    log.view = *views.borrow_and_update();
-                    (log.view_time, log.client_duration) = (Instant::now(), Duration::ZERO);
-                    let Some(view) = log.view else { continue };
+                    let Some(view) = *views.borrow_and_update() else { continue };
+                    (client_duration, client_start_time) = (Duration::ZERO, Instant::now());
                     Event::View(view)
                 }
                 Some(request) = build_requests.recv() => {
@@ -198,7 +165,7 @@ impl Driver<'_> {
                 () = tokio::time::sleep(delay) => continue,
             };
             if matches!(event, Event::Response { id, .. } if call_id == Some(id)) {
-                log.record_response();
+                client_duration += client_start_time.elapsed();
             }
             machine.handle_event(event, start_time.elapsed())?;
         }

@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "a panic is how a target reports a finding")]
 
 mod api;
+mod engine;
 mod fixture;
 mod history_items;
 mod history_service;
@@ -28,11 +29,12 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 28] = [
+pub const TARGETS: [(&str, Target); 29] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("blocks", history_items::check_blocks),
     ("chunk", history_items::check_chunk),
+    ("execution-block", engine::check_execution_block),
     ("history-record", light_client::check_history_record),
     ("history-service", history_service::check_backfill),
     ("interchange", keystores::check_interchange),

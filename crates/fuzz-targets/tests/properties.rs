@@ -54,6 +54,11 @@ fn light_client_accepts_only_the_real_chain() {
 }
 
 #[test]
+fn execution_client_gets_only_checked_blocks() {
+    check_target("execution-block", 2000, 64);
+}
+
+#[test]
 fn damaged_files_never_yield_other_data() {
     check_target("stored-chain", 50, 128);
     check_target("stored-history", 50, 128);

@@ -51,7 +51,13 @@ impl EngineMachine {
     pub(super) fn expire_builds(&mut self) {
         for build in self.builds.clone() {
             if self.is_due(build.deadline) {
-                tracing::debug!(slot = build.slot, "no block was built in time");
+                if matches!(
+                    self.call,
+                    Some((_, Call::StartBuild { build_id, .. } | Call::FinishBuild { build_id, .. }))
+                        if build_id == build.id
+                ) {
+                    tracing::warn!(slot = build.slot, "the client has not built a block in time");
+                }
                 self.finish_build(build.id, None);
             }
         }
@@ -158,6 +164,10 @@ impl EngineMachine {
                 // A slow client has used its time already, and the bid has yet to reach the proposer.
                 let latest_time = build.deadline.saturating_sub(2 * fill_duration);
                 build.started = Some((*id, context, latest_time.min(self.now + fill_duration)));
+            }
+            (Ok(None), Some(_)) if context.parent == self.path.get_derived_head() => {
+                self.warn_of_stall("the client refuses to build on the head");
+                self.finish_build(build_id, None)
             }
             // A client may refuse to build on an ancestor of its head.
             _ => self.finish_build(build_id, None),

@@ -14,6 +14,7 @@ use crate::store::StoreError;
 
 /// From this many answers `SYNCING` or `ACCEPTED` on, the client is known to have the block's parent.
 const DEFERRED_ANSWER_COUNT: usize = 2;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 /// What the client is known to have.
 pub(super) struct ClientLink {
@@ -188,6 +189,12 @@ impl EngineMachine {
                 let safe = limit_head(self.path.get_justified_head());
                 return Ok(Some(Forkchoice { head, safe, finalized }));
             }
+            None if self.path.head_status.is_some() && head == self.path.get_derived_head() => self
+                .warn_of_stall(&format!(
+                    "the client has finalized block {}, which the node's chain lacks; the node is \
+                     behind, or the client's database is of another network",
+                    floor.number
+                )),
             _ => {}
         }
         Ok(None)
@@ -406,13 +413,29 @@ impl EngineMachine {
     }
 
     fn report_head(&mut self, Forkchoice { head, finalized, .. }: Forkchoice) {
+        let report = (head, finalized.number);
+        if self.path.head_status.is_some()
+            && head == self.path.get_derived_head()
+            && self.reported.replace(report) != Some(report)
+        {
+            self.actions.push(Action::ReportHead { head, finalized_number: finalized.number });
+        }
+    }
+
+    /// Logs the progress once the client has been behind the node for a while.
+    pub(super) fn log_progress(&mut self) {
+        let number = self.client.as_ref().map(|client| client.executed.number);
         let is_current = self.path.head_status.is_some()
             && self.path.iter_undecided().next().is_none()
-            && head == self.path.get_derived_head();
-        let report = (head, finalized.number);
-        if self.reported.replace(report) != Some(report) {
-            let finalized_number = finalized.number;
-            self.actions.push(Action::ReportHead { head, finalized_number, is_current });
+            && number == Some(self.path.get_derived_head().number);
+        if !is_current && self.now < self.progress_time {
+            return;
+        }
+        self.progress_time =
+            self.now + self.path.rules.network.get_slot_duration() + PROGRESS_INTERVAL;
+        if let Some(view) = self.following.view.filter(|_| !is_current) {
+            let slot = self.path.get_derived_slot();
+            tracing::info!(slot, head_slot = view.head.slot, number, "catching up");
         }
     }
 }

@@ -114,12 +114,10 @@ pub enum Action {
         build_id: u64,
         content: Option<Vec<u8>>,
     },
-    /// The client has accepted another head or finalized block. `is_current` if `head` is that of
-    /// the node's head.
+    /// The client has accepted another head or finalized block, and has all that is derived.
     ReportHead {
         head: ExecutionHead,
         finalized_number: u64,
-        is_current: bool,
     },
 }
 

@@ -76,6 +76,7 @@ pub struct EngineMachine {
     now: Duration,
     wake_time: Duration,
     warning_time: Duration,
+    progress_time: Duration,
 }
 
 impl EngineMachine {
@@ -107,6 +108,7 @@ impl EngineMachine {
             now: Duration::ZERO,
             wake_time: Duration::ZERO,
             warning_time: Duration::ZERO,
+            progress_time: Duration::ZERO,
         })
     }
 
@@ -149,6 +151,7 @@ impl EngineMachine {
             }
         }
         self.fetch_payloads()?;
+        self.log_progress();
         if self.syncing_anchor.is_none() && self.path.store.has_unsynced_write() {
             self.syncing_anchor = Some(self.path.store.get_anchor());
             self.actions.push(Action::Sync(self.path.store.create_sync_job()));

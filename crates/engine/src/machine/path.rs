@@ -109,6 +109,10 @@ impl Path {
         Ok(())
     }
 
+    pub fn get_derived_slot(&self) -> Slot {
+        self.positions[self.positions.len() - 1].slot
+    }
+
     /// Returns the newest execution block that is derived.
     pub fn get_derived_head(&self) -> ExecutionHead {
         let index = self.positions.len() - 1;

@@ -9,6 +9,7 @@ use std::iter::repeat_n;
 
 use alloy_primitives::Address;
 use alloy_rpc_types_engine::{PayloadStatus as Verdict, PayloadStatusEnum};
+use cassowary_api::BlockId;
 use cassowary_storage::{Disk, MemoryDisk};
 use cassowary_types::{Head, PayloadStatus, Root};
 
@@ -231,16 +232,61 @@ fn node_whose_chain_lacks_a_finalized_block_is_not_followed() {
         }
         world.chain.view = view;
         world.send_event(super::Event::View(fork_view));
-        for _ in 0..1000 {
-            match world.pending.pop_front() {
-                Some(action) => world.perform_action(action),
-                None => world.advance_time(),
-            }
-        }
+        world.run_steps(1000);
         assert_eq!((world.client.get_head(), world.sent_numbers.len()), (head, 0));
         world.chain.add_full_blocks([Kind::Valid]);
         world.expect_convergence();
     }
+}
+
+#[test]
+fn finalized_block_is_kept_also_before_its_ancestors_are_executed() {
+    let mut world = World::default();
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 40));
+    let old_view = world.chain.view;
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 60));
+    world.chain.finalize_epoch(2);
+    world.run_intercepted(|action| is_new_payload(action).then(|| Err("timeout".into())));
+    world.send_event(super::Event::View(old_view));
+    world.run_steps(2000);
+    assert!(world.has_converged());
+}
+
+#[test]
+fn blocks_and_replayed_payloads_of_another_fork_are_not_used() {
+    let mut world = World::default();
+    let genesis = world.chain.view.head;
+    world.chain.add_full_blocks([Kind::Empty].into_iter().chain(repeat_n(Kind::Valid, 99)));
+    let fork_root = world.chain.view.head.root;
+    world.chain.view.head = genesis;
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 100));
+    world.chain.finalize_epoch(2);
+    let answers =
+        Vec::from_iter((0..=100).map(|it| world.chain.find_ancestor(fork_root, it).clone()));
+    for _ in 0..2 {
+        world.restart_client_at(0);
+        world.sent_numbers.clear();
+        world.run_intercepted(|action| match *action {
+            Action::SendToNode { request: NodeRequest::Block(BlockId::Slot(slot)), .. } => {
+                Some(Ok(Response::Block(answers[slot as usize].summary)))
+            }
+            Action::SendToNode { request: NodeRequest::Payload(slot), .. } => {
+                Some(Ok(Response::Payload(answers[slot as usize + 1].payload.clone())))
+            }
+            _ => None,
+        });
+        assert_eq!(world.sent_numbers, [0; 0]);
+        world.expect_convergence();
+    }
+}
+
+#[test]
+fn client_with_another_finalized_block_gets_no_update() {
+    let mut world = create_finalized_world();
+    world.client.finalized = Some(super::ClientBlock { hash: Root::ZERO, number: 5 });
+    world.restart_machine(world.disk.copy_synced());
+    world.run_two_slots();
+    assert_eq!(world.head_numbers, [0; 0]);
 }
 
 #[test]

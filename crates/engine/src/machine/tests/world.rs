@@ -192,6 +192,16 @@ impl World {
         panic!("the machine makes requests without end");
     }
 
+    /// Publishes no view.
+    pub fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            match self.pending.pop_front() {
+                Some(action) => self.perform_action(action),
+                None => self.advance_time(),
+            }
+        }
+    }
+
     pub fn run_two_slots(&mut self) {
         self.run_intercepted(|_| None);
     }
