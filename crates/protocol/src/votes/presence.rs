@@ -3,7 +3,8 @@
 //!
 //! A round lasts one slot and travels on the topics of votes. Each node publishes one signature of
 //! its summed keys per subnet. At a pseudo-random turn it merges the equal ones that it has
-//! received, and publishes the result to everyone unless an earlier aggregate covers it.
+//! received, and publishes the result to everyone unless an earlier aggregate covers it. A result that
+//! adds few signers is published by chance, so a round's cost does not follow the number of nodes.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -12,12 +13,15 @@ use cassowary_types::constants::MaxCommitteeSize;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     BitList, Checkpoint, Decode, Domain, Encode, NetworkConfig, PositionSet, Root, Signature,
-    SignatureScheme, Slot, Timestamp, ValidatorIndex, get_subnet_count, hash::hash_parts,
+    SignatureScheme, Slot, Timestamp, ValidatorIndex, get_root_prefix, get_subnet_count,
+    hash::hash_parts,
 };
 
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::batch::VoteVerifier;
-use super::limits::{DENSE_PRESENCE_DIVISOR, MAX_SPARSE_PRESENCE_MESSAGES};
+use super::limits::{
+    DENSE_PRESENCE_DIVISOR, MAX_SPARSE_PRESENCE_MESSAGES, PRESENCE_ROUND_MESSAGE_COUNT,
+};
 use super::nomination::{Nomination, Nominations, has_challenges};
 use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::{Chain, LookupError, Subnets};
@@ -35,6 +39,14 @@ fn get_head_subnets(chain: &mut Chain) -> Result<Subnets, LookupError> {
     let state = chain.get_head_state();
     let shuffling = state.get_shuffling(state.get_epoch())?;
     Ok(chain.get_subnets(&shuffling))
+}
+
+/// Selects an aggregate with a probability in proportion to its `new_count` signers. Waiting nodes add up the
+/// signers of all rounds, and each round draws anew.
+fn is_sampled(signature: &Signature, new_count: usize, active_count: usize) -> bool {
+    let draw =
+        get_root_prefix(hash_parts(&[b"sample", &signature.0.0])) % active_count.max(1) as u64;
+    draw < (new_count * PRESENCE_ROUND_MESSAGE_COUNT) as u64
 }
 
 /// Returns whether `bytes` is a `PresenceMessage`, and not the usual message of `topic`.
@@ -140,6 +152,7 @@ struct Turn {
     /// Of the node's own signature.
     first_signer: usize,
     data: PresenceData,
+    active_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -304,7 +317,8 @@ impl PresencePool {
         let turn_delay = chain.get_config().get_slot_duration() * TURN_DELAY_TWELFTHS / 12;
         let time =
             now + turn_delay + turn_delay * u32::from(hash_parts(&[&signature.0.0])[0]) / 256;
-        self.turns.push(Turn { time, subnet, first_signer, data });
+        let active_count = chain.get_head_state().get_active_count();
+        self.turns.push(Turn { time, subnet, first_signer, data, active_count });
         let topic = Topic::SubnetVote(subnet);
         if needs_validation {
             return Some(topic);
@@ -325,7 +339,7 @@ impl PresencePool {
         now: Timestamp,
     ) -> Vec<(Topic, Vec<u8>)> {
         let mut messages = Vec::new();
-        for Turn { subnet, first_signer, data, .. } in
+        for Turn { subnet, first_signer, data, active_count, .. } in
             self.turns.extract_if(.., |turn| turn.time <= now)
         {
             let Some(round) = self.rounds.get_mut(&(data.slot, subnet)) else { continue };
@@ -341,7 +355,10 @@ impl PresencePool {
             let published = &round.aggregate_topic.signers;
             let new_parts = parts.iter().filter(|(_, part)| !part.signers.is_subset(published));
             for aggregate in merge_aggregates(new_parts.map(|(_, part)| part), scheme) {
-                messages.extend(round.publish_if_new(Topic::Aggregate, data, aggregate));
+                let new_count = aggregate.signers.count_difference(&round.aggregate_topic.signers);
+                if is_sampled(&aggregate.signature, new_count, active_count) {
+                    messages.extend(round.publish_if_new(Topic::Aggregate, data, aggregate));
+                }
             }
         }
         messages

@@ -139,3 +139,28 @@ fn subnet_of_94_nodes_publishes_one_distinct_aggregate_per_head() {
     let signer_counts = verified.iter().map(|(_, signers)| signers.count_members());
     assert_eq!(Vec::from_iter(signer_counts), [47 * 40; 2]);
 }
+
+/// No subnet delivers anything, as in the first slots after an outage.
+#[test]
+fn rounds_of_1024_unmerged_nodes_are_bounded_and_add_up_to_two_thirds() {
+    let builder = ChainBuilder::new(1, 4096);
+    let (mut chain, mut signers) = (open_chain(&builder), PositionSet::default());
+    for slot in DATA.slot..DATA.slot + 8 {
+        let mut observer = Pools::new();
+        observer.presence.set_window(Some(slot), slot);
+        for index in 0..1024 {
+            let data = PresenceData { slot, ..DATA };
+            let message = sign_presence(&builder, &chain, data, 4 * index..4 * (index + 1));
+            let mut pool = PresencePool::default();
+            pool.add_own_message(&mut chain, &message, false, Timestamp::ZERO);
+            for (topic, bytes) in pool.take_due_aggregates(SignatureScheme::StandIn, Timestamp::MAX)
+            {
+                observer.handle_gossip(&mut chain, topic, &bytes, Timestamp::ZERO).unwrap();
+            }
+        }
+        let verified = observer.presence.take_verified();
+        assert!((150..240).contains(&verified.len()), "{} messages", verified.len());
+        verified.iter().for_each(|(_, part)| signers.insert_all(part));
+    }
+    assert!(signers.count_members() > 4096 * 2 / 3, "{} signers", signers.count_members());
+}
