@@ -45,6 +45,19 @@ async fn state_archive_needs_the_genesis_file_and_serves_old_slots() {
     assert_eq!(reqwest::get(url).await.unwrap().status(), 200);
 }
 
+#[tokio::test]
+async fn blocks_promise_a_share_unless_it_is_below_that_of_the_stake() {
+    for (options, expected_digit) in [("", '0'), ("--history-share 0.5", '1')] {
+        let workspace = Workspace::create_with("--nodes 1 --slot-ms 50 --genesis-delay 0").await;
+        let mut node = workspace.start_node("node-0", options).await;
+        node.wait_for_status(|status| status.history.anchor_slot > Some(0)).await;
+        let url = format!("{}/eth/v2/beacon/blocks/head", node.client.get_url());
+        let block: serde_json::Value = reqwest::get(url).await.unwrap().json().await.unwrap();
+        let graffiti = block["data"]["message"]["body"]["graffiti"].as_str().unwrap();
+        assert!(graffiti.ends_with(expected_digit), "{options}: {graffiti}");
+    }
+}
+
 /// Returns the line of `history verify` that counts the items of `data_directory`.
 async fn count_items(workspace: &Workspace, data_directory: &str) -> String {
     let output =

@@ -184,7 +184,13 @@ impl NodeProcess {
         let uptime = environment.network.now - self.start_time;
         let nonce_seed = Root::right_padding_from(&environment.driver.process_id.to_le_bytes());
         let has_signer = self.has_signer;
-        let options = StartOptions { uptime, nonce_seed, has_signer, ..StartOptions::default() };
+        let mut options =
+            StartOptions { uptime, nonce_seed, has_signer, ..StartOptions::default() };
+        // Genesis can be older than the trust period, so the operator of a wiped node sets `--accept-old-checkpoint`.
+        if self.store.get_finalized().max(keys.get_finality_floor()).is_none_or(|it| it.epoch == 0)
+        {
+            options.trusted_epoch = cassowary_types::get_epoch(config.get_slot_at(clock));
+        }
         let mut node = Node::open(config, self.store.clone(), keys, options, clock)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock)?;
