@@ -461,3 +461,23 @@ fn node_with_a_later_head_and_no_answer_yields_to_the_chains_on_which_the_keys_c
     }
     assert_eq!(digests, [2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1]);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// F471. Node 2 stands for one without peers, which its marker has made current.
+    #[test]
+    fn a_current_node_without_peers_gets_every_nomination() {
+        let mut harness = Harness::new(3);
+        harness.reports = [false, false, true]
+            .map(|has_answer| Some(NodeReport { has_answer, ..create_report(9) }));
+        for slot in SLOT..=SLOT + requests::MAX_UNANSWERED_SLOT_COUNT + 3 {
+            harness.run_until(slot, 6);
+            for node in NODES {
+                let request = NominationRequest { slot, digest: Root::ZERO, validator_index: 0 };
+                let request = NodeMessage::Request(SignRequest::Nomination(request));
+                assert_eq!(harness.exchange(node, request).is_empty(), node != 2);
+            }
+        }
+    }
+}
