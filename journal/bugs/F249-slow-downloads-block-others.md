@@ -17,11 +17,28 @@ A third test found that each class had its own queue of 256. Four full ones exce
 
 **Rerun** on processes: beside six slow readers, the fast one took 0.1 s. The 400 clients finished in 70 s, without an eviction.
 
-**Cost.** The node reads a payload twice. Damage during a download closes its connection. A pruned file keeps its disk space until its downloads end.
-Checkpoints and long lists of updates are still held whole.
+**Its rest.** Sixteen slow readers still filled a size class. Two attempts to raise a class's limit by its rate failed: each download held 176 KiB, which other classes and reveals then lacked.
 
-**Open.** Sixteen slow readers still keep payloads of 4 MiB or more from others, within their size class. So do 20 for 2 MiB, and 38 for 1 MiB. Release 0.5.1 evicted readers below 64 KiB/s, and so served others in those two cases. `many_slow_downloads_leave_room_for_a_fast_one` is expected to fail.
+## Final design
 
-**Two attempts failed.** The first compared each download with its own earlier rate. On a saturated uplink, 109 downloads then ran at once, and 24 finished in 150 s, against 80.
-The second raised a class's limit while its total rate grew, and served a fast client after 4 to 25 s. It was undone after an independent test: the memory of that class cut the completed
-downloads of an idle class from 122 to 22, and large reveals truncated 51 to 80 downloads, against at most 14.
+1. **A waiting download holds no piece.** A read task writes what the socket takes, and the next one reads the interrupted piece again. The size classes, their queues and their eviction rules are gone.
+   512 downloads run at once, and client addresses share them like event streams.
+2. **That alone was worse on a full uplink** (middle column). With less than one packet of queue for each flow, TCP starved most flows until the write timeout.
+   The limit of 16 had been congestion control as much as a limit of memory.
+3. **Only congested downloads count towards 16**: new ones, and those below 100 KB/s that retransmit over 3% (`TCP_INFO`). A slow reader loses nothing, and a link of 1 Mbit/s is fast enough.
+
+Three network namespaces, BBR, a router with 50 ms of queue; one run each, of dev builds beside the release build of before. A client repeats a download after a 503, or after 10 s without a byte (*cut*).
+
+| Clients | Before | Step 1 | Steps 1 and 3 |
+| --- | --- | --- | --- |
+| 400 of 1 MB, 50 Mbit/s: last done; cut | 71 s; 21 | 47 done in 90 s | 67 s; 0 |
+| 128 of 3 MB, 50 Mbit/s | 65 s; 0 | 66 s; 20 | 65 s; 1 |
+| 128 of 1 MB, 15 Mbit/s | 76 done in 90 s | 57 done in 90 s | 73 s; 4 |
+| 64 of 2 MB, 15 Mbit/s | 76 s; 10 | 77 s; 30 | 72 s; 1 |
+| 10 MB beside 200 readers of 1 Mbit/s; 0.34 s alone | None in 15 s | Not run here | 0.34 s |
+| 10 MB beside 64 links of 1 Mbit/s | None in 15 s | Not run | 1.1 s |
+
+**Tests.** `many_slow_downloads_leave_room_for_a_fast_one`, `connection_serves_further_requests_after_a_download` and `only_slow_downloads_that_lose_packets_keep_others_from_starting`.
+
+**Limits.** Sixteen clients whose own links are both below 0.8 Mbit/s and lossy look like a full uplink. Checkpoints, long lists of updates and envelopes that were fetched on demand are still held whole.
+The node reads a payload at least twice. Damage during a download closes its connection, and a pruned file keeps its disk space until its downloads end.

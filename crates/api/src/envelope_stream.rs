@@ -19,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
 use crate::block_reader::{BlockLocation, BlockReader};
+use crate::congestion::{CongestionMeter, TcpCounters};
 use crate::encoding::{Annotated, Encoded, serialize_json};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::{MIN_WRITE_PROGRESS_BYTES, WRITE_TIMEOUT};
@@ -85,6 +86,7 @@ pub(crate) struct Download {
     server: Arc<Server>,
     encoder: EnvelopeEncoder,
     admission: (StreamPermit, AbortRegistration),
+    meter: CongestionMeter,
 }
 
 /// The extension that carries a `Download` to its connection. An extension must be `Clone`.
@@ -119,16 +121,27 @@ impl Transfer {
         Ok(())
     }
 
-    async fn run(mut self, server: Arc<Server>) -> io::Result<TcpStream> {
+    async fn run(
+        mut self,
+        server: Arc<Server>,
+        mut meter: CongestionMeter,
+    ) -> io::Result<TcpStream> {
         let (mut deadline, mut required_bytes) = (Instant::now(), 0);
         while self.piece_index < self.encoder.reader.get_piece_count() {
             if self.sent_bytes >= required_bytes {
                 deadline = Instant::now() + WRITE_TIMEOUT;
                 required_bytes = self.sent_bytes + MIN_WRITE_PROGRESS_BYTES;
             }
-            timeout_at(deadline, self.stream.writable())
+            if meter.get_next_sample_time() <= Instant::now() {
+                meter.record_sample(TcpCounters::read(&self.stream)?);
+            }
+            match timeout_at(deadline.min(meter.get_next_sample_time()), self.stream.writable())
                 .await
-                .map_err(|_| report_write_timeout())??;
+            {
+                Ok(result) => result?,
+                Err(_) if Instant::now() < deadline => continue,
+                Err(_) => return Err(report_write_timeout()),
+            }
             let _permit = server.download_task_permits.acquire().await;
             let write = move |_: &Server| Ok(self.write_pieces().map(|()| self));
             self = Arc::clone(&server).run_read_task(write).await.map_err(io::Error::other)??;
@@ -144,9 +157,9 @@ impl Download {
 
     /// After an error the connection closes before the `Content-Length`.
     pub async fn send(self, stream: TcpStream) -> io::Result<TcpStream> {
-        let Self { server, encoder, admission: (_permit, eviction) } = self;
+        let Self { server, encoder, admission: (_permit, eviction), meter } = self;
         let transfer = Transfer { encoder, stream, piece_index: 0, offset: 0, sent_bytes: 0 };
-        Abortable::new(transfer.run(server), eviction).await.map_err(io::Error::other)?
+        Abortable::new(transfer.run(server, meter), eviction).await.map_err(io::Error::other)?
     }
 }
 
@@ -163,9 +176,10 @@ pub(crate) async fn stream_envelope(
         let json_parts = (format == Format::Json).then(|| encode_json_parts(&reader, is_finalized));
         Ok((EnvelopeEncoder { json_parts: json_parts.transpose()?, reader }, admission))
     };
+    let meter = server.download_congestion.admit_download().await?;
     let (encoder, admission) = Arc::clone(&server).run_long_read_task(open_envelope).await?;
     let mut response = encoder.build_empty_response(format);
-    let download = Download { server, encoder, admission };
+    let download = Download { server, encoder, admission, meter };
     response.extensions_mut().insert(DownloadExtension(Arc::new(Some(download).into())));
     Ok(response)
 }

@@ -4,6 +4,7 @@ mod archived_states;
 mod block_id;
 mod block_reader;
 pub mod client;
+mod congestion;
 mod connection;
 mod context;
 mod cors;

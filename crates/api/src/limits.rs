@@ -69,9 +69,12 @@ pub const MIN_TRANSFER_BYTES_PER_S: u64 = MIB as u64;
 /// A large response evicts only a download that is slower. Honest readers restart from the first byte,
 /// so under the rate above they would evict each other, and none would finish.
 pub const MIN_DOWNLOAD_BYTES_PER_S: u64 = 64 * 1024;
-/// Stored envelopes that are sent at one time. An uplink of 10 Mbit/s still gives each the rate that `WRITE_TIMEOUT` requires.
+/// Stored envelopes that are sent at one time.
 pub const MAX_DOWNLOAD_COUNT: usize = 512;
 const _: () = assert!(MAX_DOWNLOAD_COUNT <= RESERVED_DESCRIPTOR_COUNT / 4);
+/// Downloads that are new, or slow and losing packets. A further one waits, and gets 503 after the timeout.
+pub const MAX_CONGESTED_DOWNLOAD_COUNT: usize = 16;
+pub const DOWNLOAD_START_TIMEOUT: Duration = Duration::from_secs(2);
 /// The requests after a download that its connection keeps. With more, it closes after the download.
 pub const MAX_PIPELINED_BYTES: usize = 1024;
 /// How far a client may fall behind either rate, and how long an idle connection is safe from eviction.

@@ -19,6 +19,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::archived_states::ArchivedStates;
+use crate::congestion::CongestionLimit;
 use crate::cors::allow_origins;
 use crate::encoding::{Encoded, EncodingCache};
 use crate::error::{ApiError, ApiResult};
@@ -67,6 +68,7 @@ pub(crate) struct Server {
     pub bid_parents_queries: [PacedQuery<Slot, Vec<BidParent>>; MAX_BID_SLOT_DISTANCE as usize + 1],
     pub memory: Arc<MemoryBudget>,
     pub downloads: StreamLimit,
+    pub download_congestion: CongestionLimit,
     /// Downloads wait here for a read task, whose own queue would refuse some.
     pub download_task_permits: Semaphore,
     pub disk_tasks: TaskQueue,
@@ -110,6 +112,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
         memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
         downloads: StreamLimit::new("downloads", "downloads", max_download_count),
+        download_congestion: CongestionLimit::new(),
         download_task_permits: Semaphore::new(MAX_BLOCKING_TASK_COUNT),
         disk_tasks: TaskQueue::new("disk tasks", MAX_DISK_TASK_COUNT),
         read_tasks: TaskQueue::new("read tasks", MAX_BLOCKING_TASK_COUNT),

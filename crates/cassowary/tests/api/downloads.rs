@@ -114,7 +114,7 @@ async fn burst_of_downloads_is_served() {
         join_all((0..200).map(|_| async { client.get_bytes(&path).await.map(drop) })).await
     {
         // Only the timeout of a queue depends on the speed of the machine.
-        assert!(result.err().is_none_or(|error| error.to_string().contains("large read tasks")));
+        assert!(result.err().is_none_or(|error| error.to_string().contains("download starts")));
     }
 }
 
