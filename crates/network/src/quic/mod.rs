@@ -77,8 +77,8 @@ pub struct Transport {
     /// Indexed by `ConnectionHandle`: the connection and its next timer.
     slots: Vec<(ConnectionId, Option<Instant>)>,
     connection_count: u64,
-    /// The last source with another port than the dialled one, of each connection that has had any.
-    rebound_sources: BTreeMap<ConnectionId, SocketAddr>,
+    /// The peer's IP address of each connection that has had a packet from another port than the dialled one.
+    rebound_ips: BTreeMap<ConnectionId, IpAddr>,
     /// The connections with `has_events`.
     touched: Vec<ConnectionId>,
     events: Events,
@@ -105,7 +105,7 @@ impl Transport {
             connections: BTreeMap::new(),
             slots: Vec::new(),
             connection_count: 0,
-            rebound_sources: BTreeMap::new(),
+            rebound_ips: BTreeMap::new(),
             touched: Vec::new(),
             events: VecDeque::new(),
             unpaced_packets: VecDeque::new(),
@@ -214,7 +214,7 @@ impl Transport {
         let mut packet = Vec::new();
         let transmit = connection.quic.poll_transmit(self.now, 1, &mut packet);
         self.send_unpaced(transmit.map(|it| connection.address_transmit(it)), packet);
-        self.rebound_sources.remove(&id);
+        self.rebound_ips.remove(&id);
         self.endpoint.handle_event(connection.handle, EndpointEvent::drained());
         self.slots[connection.handle.0].1 = None;
         self.scheduler.remove_connection(id);

@@ -1,8 +1,8 @@
 //! Follows a new port of a dialled peer, as after its NAT's rebinding.
 //!
 //! In quinn only the listening side accepts a migration. A dialling side therefore gives quinn each packet with the
-//! dialled address, and replaces the port of what quinn sends. The first packet from a new port only identifies its
-//! connection, so that no other packet has to be copied.
+//! dialled address, and replaces the port of what quinn sends. The first packet from another port only marks its
+//! IP address, so that the packets of other addresses need no copy.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
@@ -23,22 +23,28 @@ impl Transport {
         arrived_at: Instant,
         reply: &mut Vec<u8>,
     ) -> Option<DatagramEvent> {
-        let rebound = self.rebound_sources.iter().find(|(_, address)| **address == source);
-        let copy = rebound.map(|(id, _)| (*id, bytes.clone()));
+        let copy = self.rebound_ips.values().any(|ip| *ip == source.ip()).then(|| bytes.clone());
         let event = self.endpoint.handle(arrived_at, source, local_ip, None, bytes, reply);
         let (id, bytes) = match (&event, copy) {
-            (Some(DatagramEvent::NewConnection(_)), _) => return event,
             (Some(DatagramEvent::ConnectionEvent(handle, _)), copy) => {
                 let id = self.slots[handle.0].0;
                 if !self.connections.get(&id)?.is_rebound_source(source) {
                     return event;
                 }
-                self.rebound_sources.insert(id, source);
-                (id, copy?.1)
+                self.rebound_ips.insert(id, source.ip());
+                (id, copy?)
             }
+            (Some(DatagramEvent::NewConnection(_)), _) | (_, None) => return event,
             // A stateless reset has no connection id, and is recognized by its source.
-            (_, Some(copy)) => copy,
-            (_, None) => return event,
+            (_, Some(bytes)) => {
+                let is_source = |it: &&Connection| {
+                    it.is_rebound_source(source) && it.dialled_port == Some(source.port())
+                };
+                let mut connections =
+                    self.rebound_ips.keys().filter_map(|id| Some(&**self.connections.get(id)?));
+                let Some(connection) = connections.find(is_source) else { return event };
+                (connection.id, bytes)
+            }
         };
         let address = self.connections.get(&id)?.quic.remote_address();
         match self.endpoint.handle(arrived_at, address, local_ip, None, bytes, &mut Vec::new()) {

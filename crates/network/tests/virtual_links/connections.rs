@@ -388,6 +388,20 @@ fn connection_follows_each_new_port_of_either_side() {
 }
 
 #[test]
+fn replays_from_a_third_port_do_not_displace_the_new_port() {
+    let mut network = create_pair(Crypto::Tls, |config| config).wait_for_connections();
+    (network.nodes[0].port, network.nodes[0].replay_port) = (9001, Some(9002));
+    let request = create_request(1, 1, Service::Chain, 100_000);
+    network.send_command(
+        0,
+        ChannelId::Live,
+        NetworkCommand::Request(create_request(2, 1, Service::Chain, 1)),
+    );
+    assert_eq!(network.run_request(0, ChannelId::Live, request).0, Ok(100_000));
+    assert_eq!(count_disconnections(&network.nodes[1]), 0);
+}
+
+#[test]
 fn forged_or_replayed_packets_from_another_port_do_not_move_a_connection() {
     let mut network = create_pair(Crypto::Tls, |config| config).wait_for_connections();
     let packets = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));

@@ -59,6 +59,8 @@ pub struct TestNode {
     pub events: Vec<(Timestamp, NetworkEvent)>,
     /// The source port that its NAT gives it.
     pub port: u16,
+    /// A copy of each of its packets follows from this port.
+    pub replay_port: Option<u16>,
     /// It repeats each request of the history channel that succeeds.
     pub is_downloading: bool,
     pub downloaded_bytes: usize,
@@ -103,6 +105,7 @@ impl TestNetwork {
             core: NetworkCore::new(create_config(index), now),
             events: Vec::new(),
             port: get_address(index).port(),
+            replay_port: None,
             is_downloading: false,
             downloaded_bytes: 0,
             limits_responses: false,
@@ -213,6 +216,7 @@ impl TestNetwork {
     }
 
     fn deliver_packet(&mut self, Delivery { source, destination, datagram }: Delivery<Packet>) {
+        let replay_port = self.nodes[source].replay_port;
         let (node, now) = (&mut self.nodes[destination], self.now);
         match datagram {
             Packet::Udp { port, .. } if port != node.port => {}
@@ -220,7 +224,11 @@ impl TestNetwork {
             Packet::Udp { source_port, bytes, .. } => {
                 let source = SocketAddr::new(get_address(source).ip(), source_port);
                 node.deadline = if is_deferrable(&bytes) { node.deadline } else { now };
-                node.core.handle_datagram(source, None, bytes, now);
+                let replay =
+                    replay_port.map(|port| (SocketAddr::new(source.ip(), port), bytes.clone()));
+                for (source, bytes) in [(source, bytes)].into_iter().chain(replay) {
+                    node.core.handle_datagram(source, None, bytes, now);
+                }
             }
             Packet::TcpSegment(number) => {
                 self.links.send(now, destination, source, 24, Packet::TcpAcknowledgement(number));
