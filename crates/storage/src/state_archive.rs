@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::iter::successors;
 use std::sync::Arc;
 
-use cassowary_state::{BeaconState, Registry, apply_block, process_slots};
+use cassowary_state::{BeaconState, Registry, process_slots, replay_blocks};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{NetworkConfig, Root, Slot, TreeHash};
 use parking_lot::Mutex;
@@ -120,10 +120,9 @@ impl StateArchive {
         while state.get_slot() < slot {
             let blocks = self.history.get_blocks(state.get_slot() + 1)?;
             let last_slot = blocks.last().ok_or(HistoryError::NotYetVerified)?.message.slot;
-            for block in blocks.iter().take_while(|block| block.message.slot <= slot) {
-                apply_block(&mut state, block, &self.config, false)
-                    .map_err(|error| create_replay_error(block.message.slot, error))?;
-            }
+            let earlier_blocks = blocks.iter().take_while(|block| block.message.slot <= slot);
+            replay_blocks(&mut state, earlier_blocks, &self.config)
+                .map_err(|error| create_replay_error(state.get_slot() + 1, error))?;
             process_slots(&mut state, last_slot.min(slot), &self.config)
                 .map_err(|error| create_replay_error(slot, error))?;
         }

@@ -83,7 +83,7 @@ impl JobContext {
                 return None;
             }
             blocks.retain(|block| block.message.slot <= get_start_slot(checkpoint.epoch));
-            state = replay_blocks(state, &blocks, &self.config).ok()?;
+            replay_blocks(&mut state, blocks.iter(), &self.config).ok()?;
             block = Arc::new(blocks.pop()?);
         }
         Some(Anchor { checkpoint, block, state: Arc::new(state) })

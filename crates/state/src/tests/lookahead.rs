@@ -251,9 +251,10 @@ fn votes_cover_no_block_that_is_not_their_ancestor() {
 fn replay_yields_the_last_state_only_if_that_has_the_root_of_its_block() {
     let Fixture { builder, built } = &Fixture::new(SignatureScheme::StandIn);
     let mut blocks = Vec::from_iter(built.iter().map(|it| (*it.block).clone()));
-    let replay = |blocks: &[_]| {
-        let genesis = BeaconState::clone(&builder.get_anchor().state);
-        replay_blocks(genesis, blocks, builder.get_config()).map(|state| state.compute_root())
+    let replay = |blocks: &[SignedBeaconBlock]| {
+        let mut state = BeaconState::clone(&builder.get_anchor().state);
+        replay_blocks(&mut state, blocks.iter(), builder.get_config())
+            .map(|()| state.compute_root())
     };
     assert_eq!(replay(&blocks), Ok(built[BLOCK_COUNT - 1].header.state_root));
     for index in [BLOCK_COUNT - 1, 40] {

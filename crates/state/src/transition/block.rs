@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use cassowary_types::merkle::pack_u64;
 use cassowary_types::*;
 
+use super::deposits::ProofCheck;
 use super::duties::mix_randao;
 use super::verifier::{DeferredSignatures, SignatureCheck, Verifier};
 use super::{advance_slots, check_bid, check_payload_attestation, process_slots};
@@ -51,24 +52,6 @@ pub fn apply_block(
     };
     *state = post_state;
     Ok(applied)
-}
-
-/// Returns the post-state of the chain `blocks`, whose signatures are known to be valid. Only the last state is hashed,
-/// and its root commits to those of the others.
-pub fn replay_blocks(
-    mut state: BeaconState,
-    blocks: &[SignedBeaconBlock],
-    config: &NetworkConfig,
-) -> Result<BeaconState, BlockError> {
-    let verifier = Verifier { config, check: SignatureCheck::Skipped };
-    let mut latest_header = state.get_latest_block_header();
-    for block in blocks {
-        let header = block.message.compute_header();
-        state.apply_without_root(latest_header, &header, &block.message.body, verifier)?;
-        latest_header = header;
-    }
-    let (actual, expected) = (latest_header.state_root, state.get_latest_block_header().state_root);
-    if actual == expected { Ok(state) } else { Err(BlockError::StateRoot { actual, expected }) }
 }
 
 /// Returns the post-state of `block`, and the signatures of its body for the caller to verify.
@@ -144,10 +127,10 @@ impl BeaconState {
         parent_header: BeaconBlockHeader,
         header: &BeaconBlockHeader,
         body: &BeaconBlockBody,
-        verifier: Verifier,
+        (verifier, proof_check): (Verifier, ProofCheck),
     ) -> Result<(), BlockError> {
         self.check_slot_order(header)?;
-        advance_slots(self, parent_header, header.slot, verifier.config)?;
+        advance_slots(self, parent_header, header.slot, verifier.config, proof_check)?;
         self.process_body(header, body, verifier).map(drop)
     }
 

@@ -11,6 +11,13 @@ use crate::fields::GWEI_PER_INCREMENT;
 use crate::ledger::{DepositRow, NO_OWNER};
 use crate::{BeaconState, MAX_DEPOSITS_PER_EPOCH, MAX_LIST_LENGTH};
 
+#[derive(Clone, Copy)]
+pub(super) enum ProofCheck {
+    Verified,
+    /// Each proof counts as valid. The caller compares the resulting state with a trusted root.
+    Assumed,
+}
+
 impl BeaconState {
     /// Verifies the proofs of the deposits that the next epoch transition can register, which then
     /// verifies none. It takes about 1 ms for each new one under BLS, so call it on a worker thread.
@@ -45,7 +52,7 @@ impl BeaconState {
     }
 
     /// Registers the oldest finalized deposits, and refunds those with an invalid or a repeated key.
-    pub(super) fn process_deposits(&mut self, config: &NetworkConfig) {
+    pub(super) fn process_deposits(&mut self, config: &NetworkConfig, proof_check: ProofCheck) {
         let finalized_slot = get_start_slot(self.fields.finalized_checkpoint.epoch);
         let rows = self.get_ledger().iter_deposit_rows().take(MAX_DEPOSITS_PER_EPOCH);
         let rows = Vec::from_iter(rows.take_while(|row| row.slot <= finalized_slot));
@@ -53,7 +60,11 @@ impl BeaconState {
             return;
         }
         let mut new_keys = [Vec::new(), Vec::new()];
-        for (row, is_proven) in rows.iter().zip(self.verify_deposit_rows(&rows, config)) {
+        let are_proven = match proof_check {
+            ProofCheck::Verified => self.verify_deposit_rows(&rows, config),
+            ProofCheck::Assumed => vec![true; rows.len()],
+        };
+        for (row, is_proven) in rows.iter().zip(are_proven) {
             let (role, key) = (row.get_role(), row.to_deposit().key);
             let (old_keys, new_keys) = (self.registry.get_keys(role), &mut new_keys[role as usize]);
             let index = old_keys.len() + new_keys.len();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{FixedVector, Gwei, NetworkConfig, PeriodSummary, SignatureScheme};
 
+use super::deposits::ProofCheck;
 use super::exits::EJECTION_INCREMENTS;
 use crate::column::Column;
 use crate::fields::{EXITED, GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS};
@@ -27,12 +28,16 @@ fn get_hysteresis_margin(balance: Gwei, weight: u16) -> i64 {
 
 impl BeaconState {
     /// Runs at the last slot of an epoch, after its block root is recorded.
-    pub(super) fn process_epoch(&mut self, config: &NetworkConfig) -> Result<(), StateError> {
+    pub(super) fn process_epoch(
+        &mut self,
+        config: &NetworkConfig,
+        proof_check: ProofCheck,
+    ) -> Result<(), StateError> {
         self.process_finality();
         self.process_vote_rewards()?;
         self.settle_pending_rewards();
         let has_weight_change = match self.ledger {
-            Some(_) => self.process_ledger(config),
+            Some(_) => self.process_ledger(config, proof_check),
             None => self.update_effective_balances() | self.process_exits(),
         };
         if has_weight_change {
@@ -67,10 +72,10 @@ impl BeaconState {
     }
 
     /// Runs the steps of version 2. Returns whether an effective balance changed.
-    fn process_ledger(&mut self, config: &NetworkConfig) -> bool {
+    fn process_ledger(&mut self, config: &NetworkConfig, proof_check: ProofCheck) -> bool {
         self.settle_escrow();
         let has_weight_change = self.process_churn();
-        self.process_deposits(config);
+        self.process_deposits(config, proof_check);
         self.process_withdrawals();
         has_weight_change
     }

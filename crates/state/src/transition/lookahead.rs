@@ -17,6 +17,7 @@ use cassowary_types::{
 };
 use rayon::prelude::*;
 
+use super::deposits::ProofCheck;
 use super::proofs::verify_deposits_ahead;
 use super::verifier::{DeferredSignatures, SignatureCheck, Verifier};
 use crate::{BeaconState, BlockError, Committee};
@@ -167,7 +168,12 @@ impl Lookahead {
     ) -> Result<IncludedVotes<'a>, BlockError> {
         let (state, body, signatures) = (&mut self.state, &block.message.body, RefCell::default());
         let verifier = Verifier { config, check: SignatureCheck::Deferred(&signatures) };
-        state.apply_without_root(self.latest_header, header, body, verifier)?;
+        state.apply_without_root(
+            self.latest_header,
+            header,
+            body,
+            (verifier, ProofCheck::Verified),
+        )?;
         self.latest_header = *header;
         let attestations = (body.attestations.iter())
             .map(|vote| Ok((vote, state.get_committee(vote.data.slot)?)))

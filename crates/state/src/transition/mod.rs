@@ -15,6 +15,7 @@ mod operations;
 mod parallel;
 mod payments;
 mod proofs;
+mod replay;
 mod reward_reports;
 mod rewards;
 mod slashing;
@@ -28,18 +29,22 @@ use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_EPOCH, SLOTS_PER_PE
 use cassowary_types::{BeaconBlockHeader, NetworkConfig, Slot, TreeHash};
 
 pub use attestation::{check_attestation, find_new_participants};
-pub use block::{AppliedBlock, apply_block, complete_block, replay_blocks};
+pub use block::{AppliedBlock, apply_block, complete_block};
 pub use ledger_operations::{admit_operation, check_operation, select_operations};
 pub use lookahead::{AuthenticatedBlock, COVERING_BLOCK_COUNT, Lookahead};
 pub use operations::{check_bid, check_payload_attestation};
 pub use parallel::{VerifiedBlock, apply_authenticated_blocks, verify_blocks};
 pub use payments::check_bid_funds;
 pub(crate) use proofs::SignatureCache;
+#[cfg(test)]
+pub(crate) use replay::guess_post_state;
+pub use replay::replay_blocks;
 pub use reward_reports::{BlockRewards, EpochRewards, VoteReward};
 pub use slashing::{check_attester_slashing, check_proposer_slashing};
 pub use stalled::{StalledBlock, derive_stalled_blocks};
 pub use verifier::SignatureCheck;
 
+use self::deposits::ProofCheck;
 use crate::{BeaconState, StateError};
 
 /// The last slot whose period summary fits `historical_summaries`.
@@ -55,7 +60,7 @@ pub fn process_slots(
     if slot == state.fields.slot {
         return Ok(());
     }
-    advance_slots(state, state.get_latest_block_header(), slot, config)
+    advance_slots(state, state.get_latest_block_header(), slot, config, ProofCheck::Verified)
 }
 
 /// Like `process_slots`, given the result of `get_latest_block_header`, which hashes the state.
@@ -64,6 +69,7 @@ fn advance_slots(
     latest_header: BeaconBlockHeader,
     slot: Slot,
     config: &NetworkConfig,
+    proof_check: ProofCheck,
 ) -> Result<(), StateError> {
     if slot < state.fields.slot || slot > MAX_SLOT {
         return Err(state.create_slot_error(slot));
@@ -78,7 +84,7 @@ fn advance_slots(
         state.columns.block_roots.set(root_index, block_root.0);
         let is_epoch_end = (state.fields.slot + 1).is_multiple_of(SLOTS_PER_EPOCH);
         if is_epoch_end {
-            state.process_epoch(config)?;
+            state.process_epoch(config, proof_check)?;
         }
         state.fields.slot += 1;
         if is_epoch_end && let Some(upgrade) = config.schedule.get_upgrade_at(state.get_epoch()) {

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_state::{Anchor, BeaconState, EncodingError, apply_block};
+use cassowary_state::{Anchor, BeaconState, EncodingError, apply_block, replay_blocks};
 use cassowary_types::{Checkpoint, Root, Slot, get_start_slot};
 
 use super::index::Finality;
@@ -16,6 +16,8 @@ use super::{ChainStore, describe_damage};
 use crate::StorageError;
 
 const STATE_PREFIX: &str = "state-";
+/// The blocks that are in memory together while the anchor is rebuilt.
+const REPLAY_BATCH_BLOCKS: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum InitializeError {
@@ -100,10 +102,18 @@ impl ChainStore {
         }
         let ancestors = self.0.blocks.iter_ancestors(checkpoint.root).map(|(_, root)| root);
         let mut state = self.read_state(base_root)?;
-        for root in
-            Vec::from_iter(ancestors.take_while(|root| *root != base_root)).into_iter().rev()
-        {
-            self.replay_block(&mut state, root)?;
+        let roots = Vec::from_iter(ancestors.take_while(|root| *root != base_root));
+        for roots in roots.rchunks(REPLAY_BATCH_BLOCKS) {
+            let read_block = |root: &Root| Ok(self.read_required_record(*root)?.block);
+            let blocks: Vec<_> =
+                roots.iter().rev().map(read_block).collect::<Result<_, StorageError>>()?;
+            replay_blocks(&mut state, blocks.iter().map(|block| &**block), &self.0.config)
+                .map_err(|error| {
+                    describe_damage(
+                        &format!("the block after slot {} does not replay", state.get_slot()),
+                        error,
+                    )
+                })?;
         }
         let block = self.read_required_record(checkpoint.root)?.block;
         Ok(Some(Anchor { checkpoint, block, state: Arc::new(state) }))

@@ -87,6 +87,32 @@ fn invalid_and_repeated_keys_are_refunded() {
 }
 
 #[test]
+fn replay_assumes_valid_proofs_only_if_that_yields_the_state_root() {
+    for is_proof_valid in [true, false] {
+        let mut builder = create_builder(64);
+        let (mut state, config) =
+            (BeaconState::clone(builder.get_state()), builder.get_config().clone());
+        let Action::Deposit(mut deposits) = builder.build_deposits(1, 1, 32) else { panic!() };
+        deposits.deposits[0].proof.0[0] ^= u8::from(!is_proof_valid);
+        let operations = vec![builder.sign_operation(1, Action::Deposit(deposits))];
+        let mut built =
+            vec![build_block(&mut builder, BlockOptions { operations, ..Default::default() })];
+        built.extend(builder.build_blocks(6 * 32).unwrap());
+        assert_eq!(builder.get_state().get_validator_count(), 64 + usize::from(is_proof_valid));
+
+        let mut blocks = Vec::from_iter(built.iter().map(|it| SignedBeaconBlock::clone(&it.block)));
+        let guess = crate::transition::guess_post_state(state.clone(), blocks.iter(), &config);
+        assert_eq!(guess.is_some(), is_proof_valid);
+        replay_blocks(&mut state, blocks[..191].iter(), &config).unwrap();
+        assert_eq!(state.compute_root(), built[190].header.state_root);
+        blocks[192].message.state_root = Root::ZERO;
+        let result = replay_blocks(&mut state, blocks[191..].iter(), &config);
+        assert!(matches!(result, Err(BlockError::StateRoot { .. })), "{result:?}");
+        assert_eq!(state.compute_root(), built[191].header.state_root);
+    }
+}
+
+#[test]
 fn deposit_that_is_not_finalized_gets_no_index() {
     let mut builder = create_builder(64);
     build_epochs(&mut builder, 4);
