@@ -57,3 +57,17 @@ fn operation_must_be_submitted_and_included_exactly_once() {
     include_operation(&mut fixture, 9);
     fixture.assert_violates(Promise::Supply, "include the same operation");
 }
+
+#[test]
+fn default_memory_limit_follows_the_validator_count() {
+    let create_fixture = |peak_mib: u64| {
+        let mut fixture = Fixture::new("");
+        let sample = LedgerSample { activated_count: 2_000_000, ..Default::default() };
+        fixture.add(0, 9.0, Observation::Ledger(sample.into()));
+        let usage = UsageSample { pss_kib: 1, peak_rss_kib: peak_mib << 10, cpu_ms: 0 };
+        fixture.add(1, 20.0, Observation::Usage(usage));
+        fixture
+    };
+    create_fixture(502).assert_passes();
+    create_fixture(503).assert_violates(Promise::P7, "its limit is 502 MiB");
+}
