@@ -20,7 +20,7 @@ That should remove the loss at 31 nodes, and was not measured.
 
 | Part | Now | Note |
 | --- | --- | --- |
-| Verified signatures and message points, the chain's `RecentMap`, the builder's branches, the table's pages | `hashlink::LruCache` | Unlike `lru`, it allocates nothing in advance. Its evictions depend on no hash, which the simulator needs. |
+| Verified signatures and message points, the chain's `RecentMap`, shufflings, balances, the builder's branches, the table's pages | `hashlink::LruCache` | Unlike `lru`, it allocates nothing in advance. Its evictions depend on no hash, which the simulator needs. |
 | The history's indices and trusted states | `quick_cache`, with a fixed hasher | The direct-mapped cache allocated 16,416 entries at the start, and two ids could evict each other. |
 | The slasher's voters | `fixedbitset` | |
 | Backfill's `ItemSet` | Stays | Its `u64` words are the wire format, and the selector relies on a set without trailing zeros for `is_empty` and `get_end` in constant time. |

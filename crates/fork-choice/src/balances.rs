@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_types::{Checkpoint, Epoch, Gwei};
+use hashlink::LruCache;
 
 use crate::ForkChoiceError;
 use crate::limits::{MAX_CACHED_BALANCES, MAX_TOTAL_BALANCE};
@@ -114,11 +115,15 @@ fn compute_gcd(mut first: u64, mut second: u64) -> u64 {
     second
 }
 
-/// Least recently used first. Equal lists share one allocation, so switching between their
-/// checkpoints needs no pass over the validators.
-#[derive(Default)]
+/// Equal lists share one allocation, so switching between their checkpoints needs no pass over the validators.
 pub(crate) struct BalanceCache {
-    entries: Vec<(Checkpoint, Arc<Balances>)>,
+    entries: LruCache<Checkpoint, Arc<Balances>>,
+}
+
+impl Default for BalanceCache {
+    fn default() -> Self {
+        Self { entries: LruCache::new(MAX_CACHED_BALANCES) }
+    }
 }
 
 impl BalanceCache {
@@ -127,19 +132,16 @@ impl BalanceCache {
         checkpoint: Checkpoint,
         load_balances: impl FnOnce(Checkpoint) -> Result<List, E>,
     ) -> Result<Arc<Balances>, E> {
-        let balances = match self.entries.iter().position(|entry| entry.0 == checkpoint) {
-            Some(index) => self.entries.remove(index).1,
-            None => self.intern_list(checkpoint, load_balances(checkpoint)?.into())?,
-        };
-        if self.entries.len() == MAX_CACHED_BALANCES {
-            self.entries.remove(0);
+        if let Some(balances) = self.entries.get(&checkpoint) {
+            return Ok(balances.clone());
         }
-        self.entries.push((checkpoint, balances.clone()));
+        let balances = self.intern_list(checkpoint, load_balances(checkpoint)?.into())?;
+        self.entries.insert(checkpoint, balances.clone());
         Ok(balances)
     }
 
     pub fn remove_before(&mut self, epoch: Epoch) {
-        self.entries.retain(|(checkpoint, _)| checkpoint.epoch >= epoch);
+        self.entries.retain(|checkpoint, _| checkpoint.epoch >= epoch);
     }
 
     fn intern_list(
@@ -149,7 +151,7 @@ impl BalanceCache {
     ) -> Result<Arc<Balances>, ForkChoiceError> {
         let balances =
             Balances::new(list).ok_or(ForkChoiceError::TotalBalanceTooHigh { checkpoint })?;
-        let equal_entry = self.entries.iter().find(|entry| *entry.1 == balances);
+        let equal_entry = self.entries.iter().find(|entry| **entry.1 == balances);
         Ok(equal_entry.map_or_else(|| Arc::new(balances), |entry| entry.1.clone()))
     }
 }

@@ -1,12 +1,12 @@
 //! Slot committees: a seeded Fisher-Yates shuffle, and the cache of its results.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::hash::hash_pair;
 use cassowary_types::{Epoch, Root, Slot, ValidatorIndex, iter_set_bits};
+use hashlink::LruCache;
 use parking_lot::Mutex;
 
 use crate::column::{ChunkTree, Column};
@@ -20,20 +20,22 @@ const COMMITTEE_COUNT: usize = SLOTS_PER_EPOCH as usize;
 /// The committees of an epoch, concatenated in slot order. Empty until first used.
 type Members = Arc<OnceLock<Vec<ValidatorIndex>>>;
 
-/// Lazily computed values by shuffling identifier, most recently used first. A thread that computes
-/// one blocks only those that need the same value.
-#[derive(Default)]
-pub struct ShufflingCache<T>(Mutex<VecDeque<CacheEntry<T>>>);
+/// Lazily computed values by shuffling. A thread that computes one blocks only those that need the same value.
+pub struct ShufflingCache<T>(Mutex<LruCache<CacheKey, Arc<OnceLock<T>>>>);
 
-type CacheEntry<T> = ((Epoch, Root), Arc<OnceLock<T>>);
+type CacheKey = (Epoch, Root);
+
+impl<T> Default for ShufflingCache<T> {
+    fn default() -> Self {
+        Self(LruCache::new(MAX_CACHED_SHUFFLING_COUNT).into())
+    }
+}
 
 impl<T> ShufflingCache<T> {
     pub fn get_or_insert(&self, shuffling: &Shuffling) -> Arc<OnceLock<T>> {
-        let (id, mut entries) = ((shuffling.epoch, shuffling.id), self.0.lock());
-        let index = entries.iter().position(|(entry_id, _)| *entry_id == id);
-        let value = index.and_then(|index| entries.remove(index)).unwrap_or_default().1;
-        entries.truncate(MAX_CACHED_SHUFFLING_COUNT - 1);
-        entries.push_front((id, value.clone()));
+        let (key, mut entries) = ((shuffling.epoch, shuffling.id), self.0.lock());
+        let value = entries.get(&key).cloned().unwrap_or_default();
+        entries.insert(key, value.clone());
         value
     }
 
@@ -45,7 +47,7 @@ impl<T> ShufflingCache<T> {
 impl Registry {
     /// Frees the cached committees of the epochs before `epoch`.
     pub fn remove_shufflings_before(&self, epoch: Epoch) {
-        self.caches.shufflings.0.lock().retain(|((entry_epoch, _), _)| *entry_epoch >= epoch);
+        self.caches.shufflings.0.lock().retain(|(entry_epoch, _), _| *entry_epoch >= epoch);
     }
 }
 
