@@ -24,3 +24,8 @@ That should remove the loss at 31 nodes, and was not measured.
 | The history's indices and trusted states | `quick_cache`, with a fixed hasher | The direct-mapped cache allocated 16,416 entries at the start, and two ids could evict each other. |
 | The slasher's voters | `fixedbitset` | |
 | Backfill's `ItemSet` | Stays | Its `u64` words are the wire format, and the selector relies on a set without trailing zeros for `is_empty` and `get_end` in constant time. |
+
+## Checksummed framings
+
+Stored bytes may not change, so the layouts stay different. All are now in `storage/src/frame`, on one checksum and one check of a body or a trailer.
+A frame of the keys directory keeps its own read, which reports an unreadable block as an error and not as a torn write.

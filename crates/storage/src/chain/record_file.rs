@@ -7,8 +7,8 @@ use cassowary_types::{Encode, Root};
 
 use super::describe_damage;
 use super::preamble::Preamble;
-use crate::disk::{read_stream, write_stream};
 use crate::frame::FrameHeader;
+use crate::frame::stream::{read_stream, write_stream};
 use crate::{Disk, DiskFile, StorageError};
 
 /// Of an encoded `RecordHeader`.

@@ -5,7 +5,6 @@ mod job;
 mod memory;
 mod os;
 mod space;
-mod stream;
 
 use std::fmt::Debug;
 use std::io;
@@ -16,7 +15,6 @@ pub use job::{DiskJob, JobQueue};
 pub use memory::MemoryDisk;
 pub use os::{OsDisk, create_directory_durably, read_from_page_cache, sync_parent_directory};
 pub use space::DiskSpace;
-pub(crate) use stream::{read_stream, write_stream};
 
 /// The block size of the file system. A write to a part of a block reads the block first, and so
 /// fails if the block is unreadable. A write of the whole block replaces it.

@@ -3,9 +3,9 @@
 use std::io;
 use std::ops::Range;
 
-use super::extent::Extent;
 use crate::DiskFile;
 use crate::disk::BLOCK_BYTES;
+use crate::frame::extent::Extent;
 
 pub struct FreeSpace {
     /// At most one before each stored item.

@@ -5,7 +5,7 @@ use cassowary_types::hash::hash_pair;
 use cassowary_types::{Decode, DecodeError, Encode, Period, Root, Slot};
 
 use super::chunk_masks::CachedMasks;
-use super::extent::Extent;
+use crate::frame::extent::Extent;
 
 /// The file of the blocks of whole chunks.
 pub const BLOCKS_FILE_ID: u64 = 0;

@@ -7,7 +7,6 @@ mod audit;
 mod cache;
 mod chunk_masks;
 mod coverage;
-mod extent;
 mod free_space;
 mod keys;
 mod limits;

@@ -15,6 +15,7 @@ use cassowary_types::{Decode, Encode, Period, Root, Slot, get_period};
 use ssz_derive::{Decode, Encode};
 
 use crate::StorageError;
+use crate::frame::{CHECKSUM_BYTES, append_checksum, compute_checksum, strip_checksum};
 
 pub const PERIOD_FILE_VERSION: u32 = 1;
 const MAGIC: [u8; 8] = *b"CASSHIST";
@@ -89,7 +90,7 @@ pub(super) struct IndexEntry {
 
 impl IndexEntry {
     pub fn new(id: ItemId, bytes: &[u8]) -> Self {
-        Self { id, length: bytes.len() as u32, checksum: crc32fast::hash(bytes) }
+        Self { id, length: bytes.len() as u32, checksum: compute_checksum(&[bytes]) }
     }
 
     fn is_valid_in(&self, period: Period) -> bool {
@@ -111,7 +112,7 @@ impl IndexEntry {
     ) -> Result<Vec<u8>, PeriodFileError> {
         file.seek(SeekFrom::Start(offset))?;
         let bytes = read_bytes(file, self.length as usize, &self.id)?;
-        match crc32fast::hash(&bytes) == self.checksum {
+        match compute_checksum(&[&bytes]) == self.checksum {
             true => Ok(bytes),
             false => Err(PeriodFileError::Damaged(self.id.to_string())),
         }
@@ -150,20 +151,15 @@ fn read_bytes(
     }
 }
 
-fn read_value<T: Decode>(file: &mut impl Read) -> Result<T, PeriodFileError> {
-    let bytes = read_bytes(file, T::ssz_fixed_len(), &"its header")?;
-    T::from_ssz_bytes(&bytes).map_err(|_| PeriodFileError::UnknownFormat)
-}
-
 impl PeriodFileHeader {
     pub fn read(file: &mut impl Read) -> Result<Self, PeriodFileError> {
-        if read_value::<[u8; 8]>(file)? != MAGIC {
+        if read_bytes(file, MAGIC.len(), &"its header")? != MAGIC {
             return Err(PeriodFileError::UnknownFormat);
         }
-        let (prefix, checksum): (Prefix, u32) = read_value(file)?;
-        if crc32fast::hash(&prefix.as_ssz_bytes()) != checksum {
-            return Err(PeriodFileError::Damaged("its header".into()));
-        }
+        let length = <Prefix as Decode>::ssz_fixed_len().saturating_add(CHECKSUM_BYTES);
+        let bytes = read_bytes(file, length, &"its header")?;
+        let prefix = strip_checksum(&bytes, &[]).and_then(|it| Prefix::from_ssz_bytes(it).ok());
+        let prefix = prefix.ok_or_else(|| PeriodFileError::Damaged("its header".into()))?;
         let Prefix { version, genesis_block_root, period, item_count, index_checksum } = prefix;
         if version != PERIOD_FILE_VERSION {
             return Err(PeriodFileError::UnsupportedVersion(version));
@@ -173,7 +169,7 @@ impl PeriodFileHeader {
         }
         let length = <IndexEntry as Decode>::ssz_fixed_len().saturating_mul(item_count as usize);
         let bytes = read_bytes(file, length, &"its index")?;
-        if crc32fast::hash(&bytes) != index_checksum {
+        if compute_checksum(&[&bytes]) != index_checksum {
             return Err(PeriodFileError::Damaged("its index".into()));
         }
         let index = Vec::<IndexEntry>::from_ssz_bytes(&bytes).ok().filter(|index| {
@@ -190,10 +186,11 @@ impl PeriodFileHeader {
             genesis_block_root: self.genesis_block_root,
             period: self.period,
             item_count: self.index.len() as u32,
-            index_checksum: crc32fast::hash(&index),
+            index_checksum: compute_checksum(&[&index]),
         };
-        let prefix = prefix.as_ssz_bytes();
-        [&MAGIC[..], &prefix, &crc32fast::hash(&prefix).to_le_bytes(), &index].concat()
+        let mut bytes = [&MAGIC[..], &prefix.as_ssz_bytes()].concat();
+        append_checksum(&mut bytes, MAGIC.len(), &[]);
+        [bytes, index].concat()
     }
 
     /// Returns each item with its offset in the file.

@@ -8,7 +8,8 @@ use cassowary_types::{Decode, Encode, Root};
 use parking_lot::Mutex;
 
 use super::file_identity::FileIdentity;
-use super::frame::{HEADER_BYTES, read_frame, write_frame};
+use crate::frame::compute_checksum;
+use crate::frame::versioned::{HEADER_BYTES, read_frame, write_frame};
 use crate::{Disk, DiskFile, FileMetadata, StorageError};
 
 pub const COPY_COUNT: usize = 3;
@@ -23,7 +24,7 @@ pub struct Table {
 
 impl Table {
     pub fn new(bytes: Vec<u8>) -> Self {
-        Self { checksum: crc32fast::hash(&bytes), bytes }
+        Self { checksum: compute_checksum(&[&bytes]), bytes }
     }
 
     fn get_end_offset(&self) -> u64 {

@@ -5,7 +5,7 @@
 use std::io;
 use std::time::Duration;
 
-use super::frame::{read_frame, write_frame};
+use crate::frame::versioned::{read_frame, write_frame};
 use crate::{DiskFile, FileMetadata};
 
 const FILE_IDENTITY_VERSION: u32 = 1;

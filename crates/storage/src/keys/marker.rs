@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use cassowary_types::{Root, Slot};
 
-use super::frame::{read_frame, write_frame};
 use super::machine::Machine;
 use crate::DiskFile;
+use crate::frame::versioned::{read_frame, write_frame};
 
 const FORMAT_VERSION: u32 = 1;
 

@@ -4,7 +4,6 @@
 mod copies;
 mod file_identity;
 mod files;
-mod frame;
 pub mod json_file;
 mod key_file;
 mod key_set;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use cassowary_types::{Root, Slot};
 
 use crate::DiskFile;
+use crate::frame::compute_checksum;
 use crate::frame::{Authenticator, FrameHeader, read_bytes};
 
 /// A read of a range checks whole pages.
@@ -36,7 +37,7 @@ pub fn build_header(
     envelope: &[u8],
 ) -> io::Result<(PayloadHeader, Vec<u8>)> {
     let length = u32::try_from(envelope.len()).map_err(io::Error::other)?;
-    let checksums = envelope.chunks(PAGE_BYTES).map(crc32fast::hash);
+    let checksums = envelope.chunks(PAGE_BYTES).map(|page| compute_checksum(&[page]));
     let table = Vec::from_iter(checksums.flat_map(u32::to_le_bytes));
     Ok((FrameHeader::new(PayloadKey { slot, root, length }, &table), table))
 }
@@ -83,7 +84,7 @@ impl Record {
             return Ok(None);
         };
         let mut checksums = table.chunks(CHECKSUM_BYTES).skip(pages_start / PAGE_BYTES);
-        let is_intact = |page| checksums.next() == Some(&crc32fast::hash(page).to_le_bytes());
+        let is_intact = |page| checksums.next() == Some(&compute_checksum(&[page]).to_le_bytes());
         if !bytes.chunks(PAGE_BYTES).all(is_intact) {
             return Ok(None);
         }

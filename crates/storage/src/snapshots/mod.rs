@@ -12,8 +12,8 @@ use cassowary_state::{Anchor, AnchorEncoder, AnchorError, EncodingError, Registr
 use cassowary_types::{Checkpoint, Decode, Encode, Epoch, Root};
 use parking_lot::Mutex;
 
-use crate::disk::{read_stream, write_stream};
 use crate::frame::read_bytes;
+use crate::frame::stream::{read_stream, write_stream};
 use crate::{Disk, StorageError};
 
 pub const SNAPSHOT_FORMAT_VERSION: u32 = 1;
@@ -208,7 +208,8 @@ mod tests {
         let (mut body, state) = (anchor.encode_without_keys(), anchor.state.encode_without_keys());
         let state_offset = body.windows(12).position(|bytes| bytes == &state[..12]).unwrap();
         body[state_offset + 8] = 99;
-        let header: Header = (SNAPSHOT_FORMAT_VERSION, root, crc32fast::hash(&body));
+        let header: Header =
+            (SNAPSHOT_FORMAT_VERSION, root, crate::frame::compute_checksum(&[&body]));
         let file = disk.open_file("snapshot-0").unwrap();
         file.write_at(0, &[header.as_ssz_bytes(), body].concat()).unwrap();
         let result = store.load(0, anchor.state.get_registry());

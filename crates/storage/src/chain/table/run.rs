@@ -16,6 +16,7 @@ use crate::chain::describe_damage;
 use crate::chain::preamble::PREAMBLE_BYTES;
 use crate::chain::record_file::{HEADER_BYTES, RecordDirectory, RecordFile, RecordKey, RecordKind};
 use crate::disk::BLOCK_BYTES;
+use crate::frame::ChecksumHasher;
 
 pub const RUN_PREFIX: &str = "index-";
 /// A page ends with the entry that reaches this length.
@@ -75,7 +76,7 @@ impl Run {
         let file = directory.open_required_file(&name)?;
         let mirror_distance = (file.get_length()? + MIRROR_GAP_BYTES - PREAMBLE_BYTES) / 2;
         let run = Self { layout, file, mirror_distance };
-        let (mut offset, mut hasher) = (PREAMBLE_BYTES, crc32fast::Hasher::new());
+        let (mut offset, mut hasher) = (PREAMBLE_BYTES, ChecksumHasher::new());
         while offset <= layout.root_offset {
             let page = run.read_page_bytes(offset)?;
             hasher.update(&page);
@@ -194,7 +195,7 @@ impl RunScan<'_> {
 pub(super) struct RunWriter {
     run: Run,
     end_offset: u64,
-    hasher: crc32fast::Hasher,
+    hasher: ChecksumHasher,
     /// The unfinished page of each level, from the leaves up.
     pages: Vec<Vec<u8>>,
 }
@@ -204,7 +205,7 @@ impl RunWriter {
         let file = directory.create_file(&get_run_name(number))?;
         let run =
             Run { layout: RunLayout { number, ..RunLayout::default() }, file, mirror_distance: 0 };
-        let hasher = crc32fast::Hasher::new();
+        let hasher = ChecksumHasher::new();
         Ok(Self { run, end_offset: PREAMBLE_BYTES, hasher, pages: vec![Vec::new()] })
     }
 

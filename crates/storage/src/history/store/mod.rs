@@ -18,7 +18,6 @@ use cassowary_types::{Checkpoint, Encode, Period, Root, Slot, get_period, get_st
 
 pub use self::archive::BlockSource;
 pub(super) use self::migration::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, needs_migration};
-use super::extent::{Extent, add_checksum_bytes};
 use super::free_space::FreeSpace;
 use super::keys::KeysFile;
 use super::manifest::{BLOCKS_FILE_ID, Item, ItemState, Location, RECORDS_FILE_ID};
@@ -26,6 +25,7 @@ use super::manifest_log::ManifestLog;
 use super::metadata::Metadata;
 use super::snapshot::{Shared, Snapshot};
 use super::{HistoryCoverage, HistoryReader};
+use crate::frame::extent::{Extent, add_checksum_bytes};
 use crate::{BlockKey, PayloadBatch, PayloadStore, StorageError};
 
 const DATA_FILE_PREFIX: &str = "data-";

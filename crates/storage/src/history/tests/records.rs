@@ -197,7 +197,10 @@ fn records_without_blocks_that_are_damaged_or_forged_on_disk_are_fetched_again()
         let mut bytes = extent.read(file, tag, extent.get_full_range()).unwrap().unwrap();
         bytes[50_000] ^= 1;
         match has_valid_checksum {
-            true => _ = extent::Extent::write(file, extent.offset, tag, &[&bytes]).unwrap(),
+            true => {
+                _ = crate::frame::extent::Extent::write(file, extent.offset, tag, &[&bytes])
+                    .unwrap()
+            }
             false => damage_item(&coverage, records),
         }
         let report = audit_history(disk.clone()).unwrap();

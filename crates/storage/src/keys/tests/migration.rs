@@ -13,14 +13,15 @@ fn create_old_directory(has_identity: bool) -> MemoryDisk {
     let record = (create_checkpoint(3), 200u64, 0u64, (vec![(0u32, 4u32, 0u32)], groups));
     let copy = (create_config().genesis_block_root, 9u64, record.as_ssz_bytes());
     let file = disk.open_file("signing_record.1").unwrap();
-    let end_offset = frame::write_frame(&*file, 0, 2, &copy).unwrap();
+    let end_offset = crate::frame::versioned::write_frame(&*file, 0, 2, &copy).unwrap();
     if has_identity {
         file_identity::FileIdentity::write_to(&*file, end_offset, 9).unwrap();
     }
     let file = disk.open_file("last_current").unwrap();
     let last_current = (199u64, 198u64, Root::repeat_byte(4), vec![(0u64, 0u64); 4]);
-    let end_offset = frame::write_frame(&*file, 0, 2, &last_current).unwrap();
-    frame::write_frame(&*file, end_offset, 1, &(199u64, Root::ZERO, 0u64)).unwrap();
+    let end_offset = crate::frame::versioned::write_frame(&*file, 0, 2, &last_current).unwrap();
+    crate::frame::versioned::write_frame(&*file, end_offset, 1, &(199u64, Root::ZERO, 0u64))
+        .unwrap();
     disk.copy_written()
 }
 

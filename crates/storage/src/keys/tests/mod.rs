@@ -175,11 +175,18 @@ fn a_vote_waits_for_one_fsync_beside_an_unfinished_write_that_ends_later() {
 }
 
 /// Returns the record's frame of each copy, with its file.
-fn read_record_frames(disk: &MemoryDisk) -> [(Option<frame::Frame>, Arc<dyn crate::DiskFile>); 3] {
+fn read_record_frames(
+    disk: &MemoryDisk,
+) -> [(Option<crate::frame::versioned::Frame>, Arc<dyn crate::DiskFile>); 3] {
     [0, 1, 2].map(|index| {
         let file = disk.open_file(&format!("signing_record.{index}")).unwrap();
-        let table = frame::read_frame(&*file, 0).unwrap();
-        (table.and_then(|table| frame::read_frame(&*file, table.end_offset).unwrap()), file)
+        let table = crate::frame::versioned::read_frame(&*file, 0).unwrap();
+        (
+            table.and_then(|table| {
+                crate::frame::versioned::read_frame(&*file, table.end_offset).unwrap()
+            }),
+            file,
+        )
     })
 }
 

@@ -10,8 +10,8 @@ use cassowary_history::MAX_PAYLOAD_RESPONSE_BYTES;
 use cassowary_types::{Decode, SignedExecutionPayloadEnvelope, Slot};
 
 use crate::disk::BLOCK_BYTES;
+use crate::frame::extent::Extent;
 use crate::frame::read_bytes;
-use crate::history::extent::Extent;
 use crate::{Disk, PayloadBatch, StorageError};
 
 pub const FILE_PREFIX: &str = "payloads-";

@@ -7,7 +7,7 @@ use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_CHUNK};
 use cassowary_types::{Decode, Period, Root, SignedBeaconBlock, Slot, get_period};
 use ssz_derive::Decode;
 
-use crate::history::extent::Extent;
+use crate::frame::extent::Extent;
 use crate::history::manifest::PeriodTree;
 use crate::history::metadata::{COPY_COUNT, Metadata};
 use crate::{Disk, StorageError};

@@ -5,9 +5,12 @@ use std::io;
 
 use cassowary_types::{Decode, Encode};
 
+use super::FrameHeader;
 use crate::{DiskFile, StorageError};
 
 pub const HEADER_BYTES: u64 = 12;
+/// The version ends the header, and the checksum and the length cover it.
+const VERSION_BYTES: usize = 4;
 
 #[derive(PartialEq)]
 pub struct Frame {
@@ -40,28 +43,27 @@ pub fn write_frame(
     value: &impl Encode,
 ) -> io::Result<u64> {
     let contents = [&version.to_le_bytes()[..], &value.as_ssz_bytes()].concat();
-    let checksum = crc32fast::hash(&contents).to_le_bytes();
-    let length = (contents.len() as u32).to_le_bytes();
-    let frame = [&checksum[..], &length, &contents].concat();
+    let FrameHeader { body_checksum, body_length, .. } = FrameHeader::new(version, &contents);
+    let frame = [(body_checksum, body_length).as_ssz_bytes(), contents].concat();
     file.write_at(offset, &frame)?;
     Ok(offset + frame.len() as u64)
 }
 
 /// Returns the frame at `offset`, or `None` if `file` ends there or the checksum is wrong.
 pub fn read_frame(file: &dyn DiskFile, offset: u64) -> io::Result<Option<Frame>> {
-    let (file_length, mut header) = (file.get_length()?, [[0; 4]; 3]);
+    let (file_length, mut fields) = (file.get_length()?, [[0; 4]; 3]);
     if offset + HEADER_BYTES > file_length {
         return Ok(None);
     }
-    file.read_at(offset, header.as_flattened_mut())?;
-    let [checksum, length, version] = header.map(u32::from_le_bytes);
-    let Some(encoding_length) = length.checked_sub(4) else { return Ok(None) };
-    let end_offset = offset + HEADER_BYTES + u64::from(encoding_length);
-    if end_offset > file_length {
+    file.read_at(offset, fields.as_flattened_mut())?;
+    let [body_checksum, body_length, version] = fields.map(u32::from_le_bytes);
+    let body_offset = offset + HEADER_BYTES - VERSION_BYTES as u64;
+    let end_offset = body_offset + u64::from(body_length);
+    if (body_length as usize) < VERSION_BYTES || end_offset > file_length {
         return Ok(None);
     }
-    let (mut encoding, mut hasher) = (vec![0; encoding_length as usize], crc32fast::Hasher::new());
-    file.read_at(offset + HEADER_BYTES, &mut encoding)?;
-    [&header[2][..], &encoding].into_iter().for_each(|bytes| hasher.update(bytes));
-    Ok((hasher.finalize() == checksum).then_some(Frame { version, encoding, end_offset }))
+    let mut body = vec![0; body_length as usize];
+    file.read_at(body_offset, &mut body)?;
+    let body = FrameHeader { key: version, body_length, body_checksum }.check_body(&body);
+    Ok(body.map(|body| Frame { version, encoding: body[VERSION_BYTES..].into(), end_offset }))
 }

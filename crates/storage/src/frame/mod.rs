@@ -1,18 +1,24 @@
-//! The checksummed framing of stored records: a fixed-size key, the body's length and CRC-32, a check of
-//! those fields, and the body.
+//! Every checksummed layout of stored bytes. A frame is a fixed-size key, the body's length and CRC-32, a check of
+//! those fields, and the body. `versioned` orders such fields as the keys directory always has, `extent` lets a
+//! reader check a part of a body, and `stream` handles a body that is too large for one buffer.
 //!
 //! The check is a CRC-32 for a frame whose offset the reader knows. A reader that searches for frames
 //! after damage needs an [`Authenticator`], because a body can contain bytes that an attacker has chosen.
+
+mod checksum;
+pub(crate) mod extent;
+pub(crate) mod stream;
+pub(crate) mod versioned;
 
 use std::io;
 
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{Decode, Encode, Root};
 
+pub(crate) use self::checksum::*;
 use crate::disk::BLOCK_BYTES;
 use crate::{DiskFile, StorageError};
 
-const CHECKSUM_BYTES: usize = 4;
 /// Starts an authenticated header, so that a search computes a tag for few offsets.
 const MARKER: [u8; 4] = *b"\xCA\x55\x0F\xA7";
 const TAG_BYTES: usize = 16;
@@ -23,16 +29,6 @@ pub struct FrameHeader<Key> {
     pub key: Key,
     pub body_length: u32,
     pub body_checksum: u32,
-}
-
-fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    bytes
-}
-
-fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
-    let (fields, checksum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(fields) == u32::from_le_bytes(*checksum)).then_some(fields)
 }
 
 /// Returns `None` if the range is unreadable or ends after the file.
@@ -63,7 +59,7 @@ impl<Key: Encode + Decode> FrameHeader<Key> {
     /// If `body` has 4 GiB or more.
     pub fn new(key: Key, body: &[u8]) -> Self {
         let body_length = u32::try_from(body.len()).expect("a frame's body is below 4 GiB");
-        Self { key, body_length, body_checksum: crc32fast::hash(body) }
+        Self { key, body_length, body_checksum: compute_checksum(&[body]) }
     }
 
     fn get_fields_length() -> usize {
@@ -92,12 +88,14 @@ impl<Key: Encode + Decode> FrameHeader<Key> {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        append_checksum(self.encode_fields())
+        let mut bytes = self.encode_fields();
+        append_checksum(&mut bytes, 0, &[]);
+        bytes
     }
 
     /// Returns `None` unless `bytes` start with an intact header.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        Self::decode_fields(strip_checksum(bytes.get(..Self::get_length())?)?)
+        Self::decode_fields(strip_checksum(bytes.get(..Self::get_length())?, &[])?)
     }
 
     pub fn read(file: &dyn DiskFile, offset: u64) -> io::Result<Option<Self>> {
@@ -107,7 +105,7 @@ impl<Key: Encode + Decode> FrameHeader<Key> {
     /// Returns the body if `bytes` start with it.
     pub fn check_body<'a>(&self, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let body = bytes.get(..self.body_length as usize)?;
-        (crc32fast::hash(body) == self.body_checksum).then_some(body)
+        (compute_checksum(&[body]) == self.body_checksum).then_some(body)
     }
 
     /// Returns `None` unless the body at `offset` is intact.
@@ -210,14 +208,16 @@ impl FileFormat {
     pub const PREAMBLE_BYTES: u64 = 72;
 
     pub fn encode_preamble(&self, secret: Root) -> Vec<u8> {
-        append_checksum((self.version, self.genesis_root, secret).as_ssz_bytes())
+        let mut bytes = (self.version, self.genesis_root, secret).as_ssz_bytes();
+        append_checksum(&mut bytes, 0, &[]);
+        bytes
     }
 
     /// Returns the secret of `file`, or `None` if its preamble is torn or damaged. Fails if that is intact and
     /// names another version or network.
     pub fn read_secret(&self, file: &dyn DiskFile) -> Result<Option<Root>, StorageError> {
         let bytes = read_bytes(file, 0, Self::PREAMBLE_BYTES as usize)?;
-        let fields = bytes.as_deref().and_then(strip_checksum);
+        let fields = bytes.as_deref().and_then(|bytes| strip_checksum(bytes, &[]));
         let Self { name, version: supported, genesis_root: expected } = *self;
         match fields.and_then(|fields| Decode::from_ssz_bytes(fields).ok()) {
             Some((found, _, _)) if found != supported => {
@@ -234,6 +234,30 @@ impl FileFormat {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Python's `struct` and `zlib.crc32` gave the expected bytes.
+    #[test]
+    fn each_layout_keeps_its_stored_bytes() {
+        let write_file = |write: fn(&dyn DiskFile)| {
+            let file = crate::Disk::open_file(&crate::MemoryDisk::default(), "file").unwrap();
+            write(&*file);
+            let bytes =
+                read_bytes(&*file, 0, file.get_length().unwrap() as usize).unwrap().unwrap();
+            String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")))
+        };
+        assert_eq!(
+            write_file(|file| file.write_at(0, &encode_frame(5_u32, b"abc")).unwrap()),
+            "0500000003000000c24124356352be67616263"
+        );
+        assert_eq!(
+            write_file(|file| _ = versioned::write_frame(file, 0, 3, &7_u64).unwrap()),
+            "861d8e060c000000030000000700000000000000"
+        );
+        assert_eq!(
+            write_file(|file| _ = extent::Extent::write(file, 0, 9, &[b"abc"]).unwrap()),
+            "616263018147df"
+        );
+    }
 
     #[test]
     fn frame_with_any_flipped_bit_or_cut_is_refused() {

@@ -3,10 +3,10 @@
 use std::io;
 use std::ops::Range;
 
+use super::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 use crate::DiskFile;
 
 const PAGE_BYTES: usize = 2048;
-const CHECKSUM_BYTES: usize = 4;
 const PAGE_DATA_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
 
 /// Where a byte string is stored in its file.
@@ -30,11 +30,11 @@ impl Extent {
         let mut pages = Vec::with_capacity(extent.get_stored_length());
         let finish_page = |pages: &mut Vec<u8>| {
             let page_index = pages.len() / PAGE_BYTES;
-            pages.extend(extent.compute_checksum(
-                tag,
-                page_index,
-                &pages[page_index * PAGE_BYTES..],
-            ));
+            append_checksum(
+                pages,
+                page_index * PAGE_BYTES,
+                extent.get_context(tag, page_index).as_flattened(),
+            );
         };
         for mut slice in slices.iter().copied() {
             while let Some(data) = slice.split_off(..PAGE_DATA_BYTES - pages.len() % PAGE_BYTES) {
@@ -50,14 +50,9 @@ impl Extent {
         Ok(extent)
     }
 
-    /// Also covers the page's identity, so that an intact page of other contents fails.
-    fn compute_checksum(&self, tag: u64, page_index: usize, data: &[u8]) -> [u8; CHECKSUM_BYTES] {
-        let mut hasher = crc32fast::Hasher::new();
-        hasher.update(
-            [tag, self.length.into(), page_index as u64].map(u64::to_le_bytes).as_flattened(),
-        );
-        hasher.update(data);
-        hasher.finalize().to_le_bytes()
+    /// The checksum also covers the page's identity, so that an intact page of other contents fails.
+    fn get_context(&self, tag: u64, page_index: usize) -> [[u8; 8]; 3] {
+        [tag, self.length.into(), page_index as u64].map(u64::to_le_bytes)
     }
 
     fn get_stored_length(&self) -> usize {
@@ -93,11 +88,12 @@ impl Extent {
         let mut output_length = 0;
         for page_index in page_indices {
             let page_start = page_index * PAGE_BYTES - start;
-            let data_end = (page_start + PAGE_BYTES).min(bytes.len()) - CHECKSUM_BYTES;
-            let checksum = self.compute_checksum(tag, page_index, &bytes[page_start..data_end]);
-            if bytes[data_end..][..CHECKSUM_BYTES] != checksum {
+            let page = &bytes[page_start..bytes.len().min(page_start + PAGE_BYTES)];
+            let Some(data) = strip_checksum(page, self.get_context(tag, page_index).as_flattened())
+            else {
                 return Ok(None);
-            }
+            };
+            let data_end = page_start + data.len();
             let data_start = page_start + range.start.saturating_sub(page_index * PAGE_DATA_BYTES);
             bytes.copy_within(data_start..data_end, output_length);
             output_length += data_end - data_start;

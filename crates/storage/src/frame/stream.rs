@@ -3,7 +3,8 @@
 use std::io::{self, BufReader, Read, Take};
 use std::ops::Range;
 
-use super::DiskFile;
+use super::ChecksumHasher;
+use crate::DiskFile;
 
 const BUFFER_BYTES: usize = 256 * 1024;
 
@@ -14,7 +15,7 @@ pub fn write_stream(
     parts: impl Iterator<Item = Vec<u8>>,
 ) -> io::Result<(u64, u32)> {
     let (mut parts, mut buffer) = (parts.peekable(), Vec::new());
-    let (mut length, mut hasher) = (0, crc32fast::Hasher::new());
+    let (mut length, mut hasher) = (0, ChecksumHasher::new());
     while let Some(part) = parts.next() {
         buffer.extend(part);
         if buffer.len() >= BUFFER_BYTES || parts.peek().is_none() {
@@ -30,7 +31,7 @@ pub fn write_stream(
 struct RangeReader<'a> {
     file: &'a dyn DiskFile,
     unread_offsets: Range<u64>,
-    hasher: crc32fast::Hasher,
+    hasher: ChecksumHasher,
     /// Of `DiskFile::try_read_at`. The stream ends at the first failure.
     result: io::Result<bool>,
 }
