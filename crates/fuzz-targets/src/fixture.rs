@@ -7,7 +7,7 @@ use cassowary_protocol::chain::ImportOutcome;
 use cassowary_protocol::{Chain, ChainSnapshot};
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{
-    ChainStore, HistoryOptions, HistoryReader, HistoryStore, MemoryDisk, PayloadRetention,
+    ChainStore, HistoryOptions, HistoryReader, HistoryStore, MemoryDisk, Retention,
 };
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::{NetworkConfig, PayloadStatus, Slot};
@@ -15,7 +15,7 @@ use cassowary_types::{NetworkConfig, PayloadStatus, Slot};
 pub const KEY_SEED: u64 = 7;
 pub const VALIDATOR_COUNT: usize = 256;
 pub const KEEP_ALL: HistoryOptions =
-    HistoryOptions { history_slots: None, payload_retention: PayloadRetention::All };
+    HistoryOptions { history_slots: None, payload_retention: Retention::All };
 
 /// A finished period with blocks at both ends, and the start of the next.
 pub static FIXTURE: LazyLock<Fixture> =

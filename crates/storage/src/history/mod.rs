@@ -37,9 +37,7 @@ pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;
 pub use period_file::{PERIOD_FILE_VERSION, PeriodFileError, PeriodFileHeader};
 pub use reader::HistoryReader;
-pub use retention::{
-    PayloadRetention, Retention, RetentionOptions, ShareOption, mark_history_unseeded,
-};
+pub use retention::{Retention, RetentionOptions, ShareOption, mark_history_unseeded};
 pub use segments::ShareReport;
 pub use share_policy::ShareUpdate;
 pub use store::{BlockSource, HistoryStore};
@@ -53,7 +51,7 @@ pub struct HistoryOptions {
     /// Slots before the anchor that are backfilled. `None` is all. Only test networks set a limit, so that many
     /// nodes fit on one machine.
     pub history_slots: Option<u64>,
-    pub payload_retention: PayloadRetention,
+    pub payload_retention: Retention,
 }
 
 #[derive(Debug, thiserror::Error)]

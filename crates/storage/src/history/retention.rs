@@ -28,8 +28,6 @@ pub enum Retention {
     Slots(u64),
 }
 
-pub type PayloadRetention = Retention;
-
 impl FromStr for Retention {
     type Err = &'static str;
 

@@ -3,8 +3,8 @@ use std::time::Duration;
 
 use cassowary_state::{Validator, ValidatorStatus, apply_block};
 use cassowary_storage::{
-    ChainStore, HistoryError, HistoryOptions, HistoryStore, OsDisk, PayloadRetention,
-    RECENT_CHECKPOINT_EPOCHS, SnapshotStore,
+    ChainStore, HistoryError, HistoryOptions, HistoryStore, OsDisk, RECENT_CHECKPOINT_EPOCHS,
+    Retention, SnapshotStore,
 };
 use cassowary_types::{Domain, TreeHash, get_epoch, get_start_slot, iter_set_bits};
 
@@ -38,7 +38,7 @@ fn stores_match_the_ground_truth() {
 
     let disk = Arc::new(OsDisk::open(&data_directory.join("history")).unwrap());
     let store_options =
-        HistoryOptions { history_slots: None, payload_retention: PayloadRetention::Slots(1000) };
+        HistoryOptions { history_slots: None, payload_retention: Retention::Slots(1000) };
     let store = HistoryStore::open(disk.clone(), config.genesis_block_root, store_options).unwrap();
     let reader = store.get_reader();
     assert!(reader.get_coverage().is_complete());

@@ -10,8 +10,8 @@ use cassowary_history::HistoryAnchor;
 use cassowary_state::{Anchor, BuiltBlock, ChainBuilder, apply_block};
 use cassowary_storage::{
     BlockSource, CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore,
-    MAX_REPLAY_EPOCHS, OsDisk, PayloadRetention, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore,
-    StorageError, get_served_epoch_count,
+    MAX_REPLAY_EPOCHS, OsDisk, Retention, SNAPSHOT_INTERVAL_EPOCHS, SnapshotStore, StorageError,
+    get_served_epoch_count,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::*;
@@ -93,9 +93,7 @@ impl Writer {
         let disk = Arc::new(OsDisk::open(&directory.join(DATA_DIRECTORY).join(HISTORY_DIRECTORY))?);
         let history_options = HistoryOptions {
             history_slots: None,
-            payload_retention: options
-                .payload_retention
-                .map_or(PayloadRetention::All, PayloadRetention::Slots),
+            payload_retention: options.payload_retention.map_or(Retention::All, Retention::Slots),
         };
         let genesis_block = GeneratedBlock {
             record: state.create_block_record(genesis.block.clone(), root, state.get_field_roots()),

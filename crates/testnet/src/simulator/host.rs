@@ -10,7 +10,7 @@ use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_protocol::{Node, Readiness, WaitReason};
 use cassowary_storage::{
     BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, Machine, ManualBootClock,
-    MemoryDisk, PayloadRetention, RetentionOptions, ShareOption,
+    MemoryDisk, Retention, RetentionOptions, ShareOption,
 };
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
 use cassowary_types::share::{Share, ShareRecord};
@@ -395,15 +395,13 @@ impl Host {
         let mut driver = Box::new(CoreDriver::new(self.index, config, network));
         let mut options = HistoryOptions {
             history_slots: None,
-            payload_retention: scenario
-                .payload_retention
-                .map_or(PayloadRetention::All, PayloadRetention::Slots),
+            payload_retention: scenario.payload_retention.map_or(Retention::All, Retention::Slots),
         };
         let reading_host = scenario.find_reading_host();
         if let Some(host) = reading_host {
             let (share, retention) = match host == self.index {
-                true => (Share::NONE, PayloadRetention::Slots(0)),
-                false => (Share::ALL, PayloadRetention::All),
+                true => (Share::NONE, Retention::Slots(0)),
+                false => (Share::ALL, Retention::All),
             };
             let (share, payload_retention) = (Some(ShareOption::Fixed(share)), Some(retention));
             options.payload_retention =

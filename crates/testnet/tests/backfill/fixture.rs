@@ -8,8 +8,8 @@ use cassowary_history::backfill::DownloadOptions;
 use cassowary_protocol::history::{HistoryService, HistoryStores, JobContext, Output};
 use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{
-    ChainStore, HistoryError, HistoryOptions, HistoryReader, HistoryStore, MemoryDisk,
-    PayloadRetention, SnapshotStore,
+    ChainStore, HistoryError, HistoryOptions, HistoryReader, HistoryStore, MemoryDisk, Retention,
+    SnapshotStore,
 };
 use cassowary_types::share::encode_graffiti;
 use cassowary_types::{
@@ -17,7 +17,7 @@ use cassowary_types::{
 };
 
 const HOLDER_OPTIONS: HistoryOptions =
-    HistoryOptions { history_slots: None, payload_retention: PayloadRetention::Slots(8192) };
+    HistoryOptions { history_slots: None, payload_retention: Retention::Slots(8192) };
 
 pub const KEY_SEED: u64 = 7;
 /// In the second period, and more than 256 epochs after genesis.

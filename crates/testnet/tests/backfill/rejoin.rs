@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
-use cassowary_storage::{HistoryOptions, PayloadRetention, audit_history};
+use cassowary_storage::{HistoryOptions, Retention, audit_history};
 use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::p2p::HistoryCoverage;
 
@@ -18,7 +18,7 @@ fn rejoin_archive<'a>(
     history_slots: Option<u64>,
     unfinalized_blocks: impl Iterator<Item = &'a BuiltBlock>,
 ) -> Node {
-    let options = HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
+    let options = HistoryOptions { history_slots, payload_retention: Retention::All };
     let mut network = Network::new(12);
     let node = network.add_empty_node(options);
     network.get_node(node).initialize(get_anchor(0));
@@ -141,8 +141,7 @@ fn distant_checkpoint_is_adopted_without_its_link_if_no_peer_has_that() {
 fn node_with_a_gap_that_it_does_not_backfill_advertises_only_recent_history() {
     let mut network = Network::new(12);
     network.add_holder();
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
     let node = network.add_empty_node(options);
     network.get_node(node).initialize(get_anchor(0));
     network.get_node(node).finalize(3);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use cassowary_state::derive_secret_key;
 use cassowary_storage::{
-    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore, PayloadRetention,
+    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryStore, Retention,
 };
 use cassowary_testnet::devnet::observations::ObservationLog;
 use cassowary_testnet::hostile::history::{
@@ -67,8 +67,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "the network's keys do not derive from --seed {}",
         peer.seed
     );
-    let keep_everything =
-        HistoryOptions { history_slots: None, payload_retention: PayloadRetention::All };
+    let keep_everything = HistoryOptions { history_slots: None, payload_retention: Retention::All };
     let store = HistoryStore::open(
         peer.open_disk(HISTORY_DIRECTORY)?,
         config.genesis_block_root,

@@ -219,8 +219,7 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
             .archive(CHAIN.get_anchor(slots[0]), &TestSource { chain: &CHAIN, first_slot: 0 })
             .unwrap();
         let reported = holder.get_reader().get_coverage();
-        let options =
-            HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
+        let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
         let mut store = CHAIN.open_store(disk.clone(), options);
         for slot in &slots[1..] {
             store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
@@ -258,8 +257,7 @@ fn verified_slots_stay_readable_without_a_peer_after_any_moves_within_block_root
             let (holder, disk) = CHAIN.create_holder(slots[0]);
             let expected_range =
                 holder.get_reader().get_coverage().get_verified_ranges()[0].clone();
-            let options =
-                HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
+            let options = HistoryOptions { history_slots, payload_retention: Retention::All };
             for slot in &slots[1..] {
                 let mut store = CHAIN.open_store(disk.clone(), options);
                 store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
@@ -313,8 +311,7 @@ fn jump_to_the_end_of_block_roots_keeps_every_verified_slot() {
 
 #[test]
 fn crash_during_an_anchor_jump_keeps_verified_slots_readable() {
-    let options =
-        HistoryOptions { history_slots: None, payload_retention: PayloadRetention::Slots(0) };
+    let options = HistoryOptions { history_slots: None, payload_retention: Retention::Slots(0) };
     let (_, intact_disk) = CHAIN.create_holder(8300);
     for write_count in 0.. {
         let disk = Arc::new(intact_disk.copy_synced());

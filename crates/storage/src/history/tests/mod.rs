@@ -24,7 +24,7 @@ use super::*;
 use crate::{Disk, MemoryDisk};
 
 const KEEP_ALL: HistoryOptions =
-    HistoryOptions { history_slots: None, payload_retention: PayloadRetention::All };
+    HistoryOptions { history_slots: None, payload_retention: Retention::All };
 const NO_BACKFILL: HistoryOptions = HistoryOptions { history_slots: Some(0), ..KEEP_ALL };
 const LAST_SLOT: Slot = 41_100;
 

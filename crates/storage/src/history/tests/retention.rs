@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn history_slots_deletes_no_payload() {
     for history_slots in [Some(0), Some(100)] {
-        let options = HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
+        let options = HistoryOptions { history_slots, payload_retention: Retention::All };
         // The payloads up to slot 700 are stored before the option applies.
         let (_, disk) = CHAIN.create_holder(700);
         let mut store = CHAIN.open_store(disk.clone(), options);
@@ -23,7 +23,7 @@ fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
     // The second node's gap is in the chunk of its join.
     for (join_slot, history_slots) in [(0, Some(0)), (64, Some(0)), (0, Some(100))] {
         let disk = Arc::<MemoryDisk>::default();
-        let options = HistoryOptions { history_slots, payload_retention: PayloadRetention::All };
+        let options = HistoryOptions { history_slots, payload_retention: Retention::All };
         let mut store = CHAIN.open_store(disk.clone(), options);
         [join_slot..=149, 220..=700]
             .into_iter()
@@ -47,8 +47,7 @@ fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
 fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
     for history_slots in [Some(0), Some(300)] {
         let disk = Arc::<MemoryDisk>::default();
-        let options =
-            HistoryOptions { history_slots, payload_retention: PayloadRetention::Slots(0) };
+        let options = HistoryOptions { history_slots, payload_retention: Retention::Slots(0) };
         let mut store = CHAIN.open_store(disk.clone(), options);
         store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
         backfill(&mut store, &HOLDER).unwrap();
@@ -75,7 +74,7 @@ fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
 fn damaged_chunk_roots_withdraw_no_slot() {
     let disk = Arc::<MemoryDisk>::default();
     let options =
-        HistoryOptions { history_slots: Some(300), payload_retention: PayloadRetention::Slots(0) };
+        HistoryOptions { history_slots: Some(300), payload_retention: Retention::Slots(0) };
     let mut store = CHAIN.open_store(disk.clone(), options);
     store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -96,11 +95,10 @@ fn damaged_chunk_roots_withdraw_no_slot() {
 #[test]
 fn higher_retention_fetches_the_payloads_of_a_join_chunk() {
     let disk = Arc::<MemoryDisk>::default();
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
-    let mut store = CHAIN
-        .open_store(disk, HistoryOptions { payload_retention: PayloadRetention::All, ..options });
+    let mut store =
+        CHAIN.open_store(disk, HistoryOptions { payload_retention: Retention::All, ..options });
     store.set_anchor(CHAIN.get_anchor(700)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
     for slot in 64..700 {
@@ -114,9 +112,9 @@ fn higher_retention_fetches_the_payloads_of_a_join_chunk() {
 #[test]
 fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
     for (history_slots, payload_retention, release_slot) in [
-        (None, PayloadRetention::Slots(200), 8400),
-        (None, PayloadRetention::All, 24_600),
-        (Some(0), PayloadRetention::All, 8210),
+        (None, Retention::Slots(200), 8400),
+        (None, Retention::All, 24_600),
+        (Some(0), Retention::All, 8210),
     ] {
         let (disk, options) =
             (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots, payload_retention });
@@ -134,7 +132,7 @@ fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
         store.set_anchor(CHAIN.get_anchor(release_slot)).unwrap();
         fetch_chunk(&mut store, &HOLDER, 31).unwrap();
         store.commit().unwrap();
-        for slot in (8100..8192).filter(|_| payload_retention == PayloadRetention::All) {
+        for slot in (8100..8192).filter(|_| payload_retention == Retention::All) {
             assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
         }
         assert_eq!(reader.get_coverage().get_stored_parts(31).len(), 1);
@@ -147,8 +145,7 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
     // The second chain has skipped slots after the join chunk, and the first ends its period.
     for join_slot in [8100, 612] {
         let (disk, mut first_slot) = (Arc::<MemoryDisk>::default(), join_slot);
-        let options =
-            HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
+        let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
         let mut trusted_slots = Vec::new();
         for slot in [join_slot, join_slot + 28, join_slot + 60, 8210, 8400, 16_300, 16_383, 24_600]
         {
@@ -183,8 +180,7 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
 
 #[test]
 fn join_chunk_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
     for rejoin_slot in [None, Some(224), Some(288)] {
         let disk = Arc::<MemoryDisk>::default();
         let mut store = CHAIN.open_store(disk.clone(), options);
@@ -218,8 +214,7 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
     damage_item(&coverage, coverage.manifests[0].record);
     disk.open_file("payloads-0000000000.data").unwrap().write_at(17_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 3);
-    let options =
-        HistoryOptions { history_slots: Some(100), payload_retention: PayloadRetention::All };
+    let options = HistoryOptions { history_slots: Some(100), payload_retention: Retention::All };
     let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
     let reader = store.get_reader();
     assert!(!reader.get_coverage().is_complete());
@@ -232,8 +227,7 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
 
 #[test]
 fn lost_manifest_or_payload_file_is_fetched_again_without_backfill() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
     for prefix in ["manifest-", "payloads-"] {
         let disk = Arc::<MemoryDisk>::default();
         CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
@@ -256,10 +250,8 @@ fn lost_manifest_or_payload_file_is_fetched_again_without_backfill() {
 #[test]
 fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
     for join_slot in [608, 8128] {
-        let options = HistoryOptions {
-            history_slots: Some(0),
-            payload_retention: PayloadRetention::Slots(0),
-        };
+        let options =
+            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
         let mut store = CHAIN.open_store(Arc::default(), options);
         let mut first_slot = join_slot;
         for slot in [join_slot, 8160, 8500] {
@@ -276,8 +268,7 @@ fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
 
 #[test]
 fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(255).1, options);
     store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -286,8 +277,7 @@ fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
 
 #[test]
 fn join_chunk_keeps_its_records_after_a_distant_rejoin() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
     let mut store = CHAIN.open_store(Arc::default(), options);
     for slot in [600, 8400] {
         CHAIN.archive(&mut store, 600, slot).unwrap();
@@ -303,10 +293,8 @@ fn join_chunk_keeps_its_records_after_a_distant_rejoin() {
 fn join_chunk_keeps_its_records_after_one_finalization_of_over_a_period() {
     // In the first sequence, only the source has the block roots of slots 8,161 to 8,191.
     for slots in [[8100, 8160, 24_600], [8100, 8210, 24_600]] {
-        let options = HistoryOptions {
-            history_slots: Some(0),
-            payload_retention: PayloadRetention::Slots(0),
-        };
+        let options =
+            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
         let mut store = CHAIN.open_store(Arc::default(), options);
         for slot in slots {
             CHAIN.archive(&mut store, 8100, slot).unwrap();
@@ -317,8 +305,7 @@ fn join_chunk_keeps_its_records_after_one_finalization_of_over_a_period() {
 
 #[test]
 fn stall_of_over_a_period_after_a_join_loses_no_payload() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::All };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
     let mut store = CHAIN.open_store(Arc::default(), options);
     assert!(CHAIN.archive(&mut store, 64, 16_383).unwrap() > 700);
     let reader = store.get_reader();
@@ -374,8 +361,7 @@ fn failed_commits_leave_no_payloads_on_disk() {
 
 #[test]
 fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: PayloadRetention::Slots(0) };
+    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(320).1, options);
     store.set_anchor(CHAIN.get_anchor(640)).unwrap();
     let reader = store.get_reader();
@@ -385,7 +371,7 @@ fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
     CHAIN.check_verified_ranges(&reader, 97);
 }
 
-fn apply_retention(disk: &MemoryDisk, requested: Option<PayloadRetention>) -> HistoryOptions {
+fn apply_retention(disk: &MemoryDisk, requested: Option<Retention>) -> HistoryOptions {
     let genesis_root = CHAIN.builder.get_config().genesis_block_root;
     let payload_retention = RetentionOptions { payload_retention: requested, ..Default::default() }
         .apply(disk, genesis_root, 1)
@@ -407,7 +393,7 @@ fn default_retention_keeps_every_payload_of_a_follower() {
 
 #[test]
 fn default_joiner_completes_beside_peers_without_old_payloads() {
-    let options = HistoryOptions { payload_retention: PayloadRetention::Slots(8192), ..KEEP_ALL };
+    let options = HistoryOptions { payload_retention: Retention::Slots(8192), ..KEEP_ALL };
     let mut peer = CHAIN.open_store(Arc::default(), options);
     CHAIN.archive(&mut peer, 0, 16_383).unwrap();
     let mut joiner = CHAIN.open_store(Arc::default(), HistoryOptions::default());
@@ -421,7 +407,7 @@ fn default_joiner_completes_beside_peers_without_old_payloads() {
 #[test]
 fn only_an_explicit_option_changes_the_stored_retention() {
     let disk = CHAIN.create_holder(16_383).1;
-    for retention in [PayloadRetention::All, PayloadRetention::Slots(16_000)] {
+    for retention in [Retention::All, Retention::Slots(16_000)] {
         for requested in [Some(retention), None] {
             let options = apply_retention(&disk, requested);
             assert_eq!(options.payload_retention, retention);
@@ -430,12 +416,12 @@ fn only_an_explicit_option_changes_the_stored_retention() {
     }
     disk.open_file("retention").unwrap().write_at(58, b"0").unwrap();
     disk.open_file("retention").unwrap().write_at(57, b"0").unwrap();
-    assert_eq!(apply_retention(&disk, None).payload_retention, PayloadRetention::Slots(16_000));
+    assert_eq!(apply_retention(&disk, None).payload_retention, Retention::Slots(16_000));
 }
 
 #[test]
 fn lower_retention_deletes_payloads_before_its_first_write() {
-    let (disk, retention) = (CHAIN.create_holder(8500).1, Some(PayloadRetention::Slots(100)));
+    let (disk, retention) = (CHAIN.create_holder(8500).1, Some(Retention::Slots(100)));
     let update = ShareUpdate {
         default_share: Some(Default::default()),
         staking_node: None,
