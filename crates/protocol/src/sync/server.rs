@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cassowary_history::download::collect_payload_entries;
 use cassowary_storage::{DiskJob, JobQueue, PayloadStore, StorageError};
 use cassowary_types::p2p::{InboundId, NetworkCommand, PeerId, Refusal, Topic};
-use cassowary_types::{Encode, FairBudget, Root, Slot, Standing};
+use cassowary_types::{Encode, FairBudget, PeerPriority, Root, Slot};
 
 use super::limits::*;
 use super::messages::{BlocksRequest, Body, ChainRequest, PayloadPieceRequest, SlotVotes};
@@ -65,7 +65,7 @@ impl Server {
     /// Call it for a peer that has delivered new data.
     pub fn establish_peer(&mut self, peer: PeerId) {
         for is_status in [false, true] {
-            self.requests.set_standing(QueueKey { peer, is_status }, Standing::Established);
+            self.requests.set_priority(QueueKey { peer, is_status }, PeerPriority::Established);
         }
     }
 

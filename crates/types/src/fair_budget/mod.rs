@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// Whether a peer has done anything that a free identity cannot. The budget's owner decides it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Standing {
+pub enum PeerPriority {
     Established,
     #[default]
     New,
@@ -33,7 +33,7 @@ const FRACTION_BITS: u32 = 16;
 type Position = (VirtualTime, u64);
 
 struct Account<Item> {
-    standing: Standing,
+    priority: PeerPriority,
     position: Position,
     held_amount: usize,
     items: VecDeque<Item>,
@@ -41,7 +41,7 @@ struct Account<Item> {
     is_removed: bool,
 }
 
-/// The keys of one standing.
+/// The keys of one priority.
 struct Group<Key> {
     waiting_keys: BTreeMap<Position, Key>,
     /// The virtual time at which a key that was idle starts.
@@ -58,7 +58,7 @@ pub struct FairBudget<Key, Item> {
     capacity: usize,
     max_item_count: usize,
     accounts: BTreeMap<Key, Account<Item>>,
-    /// Indexed by `Standing`.
+    /// Indexed by `PeerPriority`.
     groups: [Group<Key>; 2],
     arrival_count: u64,
 }
@@ -77,11 +77,11 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
         Self { capacity, max_item_count, accounts: BTreeMap::new(), groups, arrival_count: 0 }
     }
 
-    /// A key is `Standing::New` until this call. Its items and held amount move with it.
-    pub fn set_standing(&mut self, key: Key, standing: Standing) {
+    /// A key is `PeerPriority::New` until this call. Its items and held amount move with it.
+    pub fn set_priority(&mut self, key: Key, priority: PeerPriority) {
         self.update_account(key, |account| {
-            if account.standing != standing {
-                (account.standing, account.position.0) = (standing, 0);
+            if account.priority != priority {
+                (account.priority, account.position.0) = (priority, 0);
             }
         });
     }
@@ -113,8 +113,8 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
     /// Like `pop`, but skips keys until `is_ready` accepts one. It gets the key and its held amount.
     /// A skipped key keeps its position.
     pub fn pop_if(&mut self, is_ready: impl FnMut(Key, usize) -> bool) -> Option<(Key, Item)> {
-        let (standing, key_time, key) = self.select_key(is_ready)?;
-        let group = &mut self.groups[standing as usize];
+        let (priority, key_time, key) = self.select_key(is_ready)?;
+        let group = &mut self.groups[priority as usize];
         group.key_time = group.key_time.max(key_time);
         let group_time = group.group_time;
         self.groups
@@ -126,15 +126,15 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
     /// Records that `key` has consumed `amount`.
     pub fn charge(&mut self, key: Key, amount: usize) {
         let cost = (amount as VirtualTime) << FRACTION_BITS;
-        let (standing, is_idle) = self.update_account(key, |account| {
+        let (priority, is_idle) = self.update_account(key, |account| {
             account.position.0 += cost;
-            (account.standing, account.items.is_empty())
+            (account.priority, account.items.is_empty())
         });
         let mut key_counts = self.groups.each_ref().map(|group| group.waiting_keys.len());
-        key_counts[standing as usize] += usize::from(is_idle);
-        let key_count = key_counts[standing as usize];
-        let group_weight = key_count.min(key_counts[Standing::Established as usize]).max(1);
-        let group = &mut self.groups[standing as usize];
+        key_counts[priority as usize] += usize::from(is_idle);
+        let key_count = key_counts[priority as usize];
+        let group_weight = key_count.min(key_counts[PeerPriority::Established as usize]).max(1);
+        let group = &mut self.groups[priority as usize];
         // Without this step, keys that are replaced after one item would always be first.
         group.key_time += cost / key_count as VirtualTime;
         group.group_time += cost / group_weight as VirtualTime;
@@ -179,21 +179,21 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
     fn select_key(
         &self,
         mut is_ready: impl FnMut(Key, usize) -> bool,
-    ) -> Option<(Standing, VirtualTime, Key)> {
+    ) -> Option<(PeerPriority, VirtualTime, Key)> {
         let free_amount = self.capacity.saturating_sub(self.get_held_amount());
-        let mut standings = [Standing::Established, Standing::New];
-        standings.sort_by_key(|standing| self.groups[*standing as usize].group_time);
-        standings.into_iter().find_map(|standing| {
-            let group = &self.groups[standing as usize];
+        let mut priorities = [PeerPriority::Established, PeerPriority::New];
+        priorities.sort_by_key(|priority| self.groups[*priority as usize].group_time);
+        priorities.into_iter().find_map(|priority| {
+            let group = &self.groups[priority as usize];
             let (position, key) = group.waiting_keys.iter().find(|(_, key)| {
                 let Some(&Account { held_amount, .. }) = self.accounts.get(key) else {
                     return false;
                 };
                 let counted_amount =
-                    if standing == Standing::New { group.held_amount } else { held_amount };
+                    if priority == PeerPriority::New { group.held_amount } else { held_amount };
                 counted_amount < free_amount && is_ready(**key, held_amount)
             })?;
-            Some((standing, position.0, *key))
+            Some((priority, position.0, *key))
         })
     }
 
@@ -204,25 +204,25 @@ impl<Key: Ord + Copy, Item> FairBudget<Key, Item> {
         update: impl FnOnce(&mut Account<Item>) -> Output,
     ) -> Output {
         let account = self.accounts.entry(key).or_insert_with(|| Account {
-            standing: Standing::New,
+            priority: PeerPriority::New,
             position: (0, 0),
             held_amount: 0,
             items: VecDeque::new(),
             is_removed: false,
         });
-        let previous_standing = account.standing;
-        let group = &mut self.groups[previous_standing as usize];
+        let previous_priority = account.priority;
+        let group = &mut self.groups[previous_priority as usize];
         let was_waiting = group.waiting_keys.remove(&account.position).is_some();
         group.held_amount -= account.held_amount;
         group.item_count -= account.items.len();
 
         let output = update(account);
 
-        let group = &mut self.groups[account.standing as usize];
+        let group = &mut self.groups[account.priority as usize];
         group.held_amount += account.held_amount;
         group.item_count += account.items.len();
         if !account.items.is_empty() {
-            if !was_waiting || account.standing != previous_standing {
+            if !was_waiting || account.priority != previous_priority {
                 self.arrival_count += 1;
                 account.position = (account.position.0.max(group.key_time), self.arrival_count);
             }

@@ -5,7 +5,7 @@ type Budget = FairBudget<u32, usize>;
 
 fn create_budget(capacity: usize, established_keys: &[u32]) -> Budget {
     let mut budget = Budget::new(capacity, 4096);
-    established_keys.iter().for_each(|key| budget.set_standing(*key, Standing::Established));
+    established_keys.iter().for_each(|key| budget.set_priority(*key, PeerPriority::Established));
     budget
 }
 
@@ -26,7 +26,7 @@ fn serve_items(budget: &mut Budget, item_count: usize) -> BTreeMap<u32, usize> {
 }
 
 #[test]
-fn keys_get_equal_amounts_whatever_their_item_costs_and_standing() {
+fn keys_get_equal_amounts_whatever_their_item_costs_and_priority() {
     let mut budget = create_budget(usize::MAX, &[0, 1, 2]);
     push_items(&mut budget, [(0, 1), (1, 10), (2, 100), (3, 7)].repeat(2));
     let charges = serve_items(&mut budget, 100_000);
@@ -103,7 +103,7 @@ fn a_removed_key_holds_its_amount_until_it_is_released() {
 #[test]
 fn a_full_queue_drops_from_the_longest_queue_of_the_larger_group() {
     let mut budget = Budget::new(usize::MAX, 6);
-    budget.set_standing(0, Standing::Established);
+    budget.set_priority(0, PeerPriority::Established);
     push_items(&mut budget, [(1, 1), (2, 2), (2, 3), (3, 4), (4, 5), (5, 6)]);
     assert_eq!(budget.push(0, 7), Some((2, 3)));
     assert_eq!(budget.push(0, 8), Some((5, 6)));
