@@ -24,7 +24,7 @@ const MAX_ANNOUNCEMENTS_PER_SLOT: u32 = 6;
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-struct Partner {
+struct StatusPeer {
     /// When the peer connected, or either side last sent a status.
     last_exchange_time: Timestamp,
     has_sent_status: bool,
@@ -38,7 +38,7 @@ struct Partner {
 
 pub struct Exchange {
     config: NetworkConfig,
-    partners: BTreeMap<PeerId, Partner>,
+    peers: BTreeMap<PeerId, StatusPeer>,
     regular_time: Timestamp,
     /// When a current peer last sent a status, or the node last searched for one.
     pub current_peer_time: Timestamp,
@@ -57,7 +57,7 @@ impl Exchange {
     pub fn new(config: NetworkConfig, now: Timestamp) -> Self {
         Self {
             config,
-            partners: BTreeMap::new(),
+            peers: BTreeMap::new(),
             regular_time: Timestamp::ZERO,
             current_peer_time: now,
             new_peer_count: 0,
@@ -71,18 +71,20 @@ impl Exchange {
     pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {
         self.new_peer_count += 1;
         let due_time = (!self.is_current || self.new_peer_count <= NEW_PEER_COUNT).then_some(now);
-        self.partners
-            .insert(peer, Partner { last_exchange_time: now, due_time, ..Partner::default() });
+        self.peers.insert(
+            peer,
+            StatusPeer { last_exchange_time: now, due_time, ..StatusPeer::default() },
+        );
     }
 
     pub fn remove_peer(&mut self, peer: PeerId) {
-        self.partners.remove(&peer);
+        self.peers.remove(&peer);
     }
 
     /// Schedules an exchange with `peer` at `time`.
     pub fn request_status(&mut self, peer: PeerId, time: Timestamp) {
-        if let Some(partner) = self.partners.get_mut(&peer) {
-            partner.due_time = Some(partner.due_time.map_or(time, |other| other.min(time)));
+        if let Some(entry) = self.peers.get_mut(&peer) {
+            entry.due_time = Some(entry.due_time.map_or(time, |other| other.min(time)));
         }
     }
 
@@ -91,16 +93,16 @@ impl Exchange {
     }
 
     pub fn record_status(&mut self, peer: PeerId, now: Timestamp) {
-        if let Some(partner) = self.partners.get_mut(&peer) {
-            (partner.last_exchange_time, partner.has_sent_status) = (now, true);
-            partner.backoff.reset();
+        if let Some(entry) = self.peers.get_mut(&peer) {
+            (entry.last_exchange_time, entry.has_sent_status) = (now, true);
+            entry.backoff.reset();
         }
     }
 
     /// Returns the round trip to assume for a `peer` that has not just answered a request. Other peers
     /// cannot raise it above that of its own answer in the last slot.
     pub fn estimate_round_trip(&self, peer: PeerId, now: Timestamp) -> Duration {
-        let answer = self.partners.get(&peer).and_then(|partner| partner.last_answer);
+        let answer = self.peers.get(&peer).and_then(|entry| entry.last_answer);
         let answer = answer.filter(|(time, _)| now < *time + self.config.get_slot_duration());
         let estimate = self.round_trips[0].1.min(self.round_trips[1].1);
         answer.map_or(estimate, |(_, round_trip)| round_trip.min(estimate))
@@ -115,15 +117,15 @@ impl Exchange {
         requester: &mut Requester,
         now: Timestamp,
     ) -> Option<Duration> {
-        let partner = self.partners.get_mut(&peer).filter(|it| it.request_id == Some(id))?;
-        partner.request_id = None;
+        let entry = self.peers.get_mut(&peer).filter(|it| it.request_id == Some(id))?;
+        entry.request_id = None;
         if !is_answered {
-            requester.record_failure(&mut partner.backoff, now);
-            partner.due_time = Some(partner.backoff.get_retry_time());
+            requester.record_failure(&mut entry.backoff, now);
+            entry.due_time = Some(entry.backoff.get_retry_time());
             return None;
         }
-        let round_trip = now.saturating_sub(partner.request_time);
-        partner.last_answer = Some((now, round_trip));
+        let round_trip = now.saturating_sub(entry.request_time);
+        entry.last_answer = Some((now, round_trip));
         let other = self.round_trips[usize::from(self.round_trips[0].0 == Some(peer))];
         self.round_trips = [(Some(peer), round_trip), other];
         Some(round_trip)
@@ -132,20 +134,20 @@ impl Exchange {
     /// Makes the `count` idle peers due whose last exchange is the oldest. Peers that have never sent a
     /// status displace at most half of the others, so that a burst of connections cannot suspend repair.
     fn select_peers(&mut self, count: usize, now: Timestamp) {
-        let mut partners: Vec<&mut Partner> = (self.partners.values_mut())
-            .filter(|partner| partner.request_id.is_none() && partner.due_time.is_none())
+        let mut peers: Vec<&mut StatusPeer> = (self.peers.values_mut())
+            .filter(|entry| entry.request_id.is_none() && entry.due_time.is_none())
             .collect();
-        partners.sort_by_key(|partner| partner.last_exchange_time);
+        peers.sort_by_key(|entry| entry.last_exchange_time);
         let mut unknown_count = 0;
-        let (preferred, deferred): (Vec<_>, Vec<_>) = partners.into_iter().partition(|partner| {
-            unknown_count += usize::from(!partner.has_sent_status);
-            partner.has_sent_status || unknown_count <= count / 2
+        let (preferred, deferred): (Vec<_>, Vec<_>) = peers.into_iter().partition(|entry| {
+            unknown_count += usize::from(!entry.has_sent_status);
+            entry.has_sent_status || unknown_count <= count / 2
         });
         preferred
             .into_iter()
             .chain(deferred)
             .take(count)
-            .for_each(|partner| partner.due_time = Some(now));
+            .for_each(|entry| entry.due_time = Some(now));
     }
 
     /// An announcement waits up to one interval for `idle_time`, so that it covers blocks, payloads
@@ -182,20 +184,19 @@ impl Exchange {
             self.select_peers(ANNOUNCEMENT_PEER_COUNT, now);
         }
         let mut body = None;
-        for (peer, partner) in &mut self.partners {
-            if partner.request_id.is_none() && partner.due_time.take_if(|it| *it <= now).is_some() {
+        for (peer, entry) in &mut self.peers {
+            if entry.request_id.is_none() && entry.due_time.take_if(|it| *it <= now).is_some() {
                 let body = body.get_or_insert_with(&mut encode_request).clone();
                 let request = (Service::Chain, body, MAX_STATUS_BYTES);
-                partner.request_id =
-                    Some(requester.send_request(*peer, "status", request, context));
-                (partner.last_exchange_time, partner.request_time) = (now, now);
+                entry.request_id = Some(requester.send_request(*peer, "status", request, context));
+                (entry.last_exchange_time, entry.request_time) = (now, now);
             }
         }
     }
 
     pub fn get_deadline(&self, idle_time: Timestamp) -> Timestamp {
-        let idle_partners = self.partners.values().filter(|partner| partner.request_id.is_none());
-        (idle_partners.filter_map(|partner| partner.due_time))
+        let idle_partners = self.peers.values().filter(|entry| entry.request_id.is_none());
+        (idle_partners.filter_map(|entry| entry.due_time))
             .chain(self.get_announcement_time(idle_time))
             .fold(self.regular_time, Timestamp::min)
     }
@@ -203,8 +204,8 @@ impl Exchange {
     /// Asks every peer for its status again.
     pub fn reset_timers(&mut self, now: Timestamp) {
         (self.regular_time, self.earliest_announcement_time) = (now, now);
-        for partner in self.partners.values_mut() {
-            (partner.last_exchange_time, partner.due_time) = (now, Some(now));
+        for entry in self.peers.values_mut() {
+            (entry.last_exchange_time, entry.due_time) = (now, Some(now));
         }
     }
 }
