@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cassowary_history::MAX_CHUNK_BYTES;
 use cassowary_history::backfill::limits::RESERVED_POOL;
-use cassowary_history::backfill::{Action, Claims, Inventory, ItemDownload, ItemKind};
+use cassowary_history::backfill::{Action, Inventory, ItemDownload, ItemKind, PeerInventory};
 use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES, Urgency};
 use cassowary_types::Root;
 use cassowary_types::memory::install_memory_budget;
@@ -23,7 +23,7 @@ fn create_download() -> ItemDownload {
 fn add_source(download: &mut ItemDownload, peer: PeerId, now: Duration) {
     let items = download.get_missing().clone();
     download.add_peer(peer, now);
-    download.set_claims(peer, Claims { items, ..Claims::default() }, now);
+    download.set_peer_inventory(peer, PeerInventory { items, ..PeerInventory::default() }, now);
 }
 
 #[test]

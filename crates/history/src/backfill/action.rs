@@ -6,7 +6,7 @@ use super::inventory::Piece;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Ask what `peer` has, and report the result to `set_claims` and `finish_poll`.
+    /// Ask what `peer` has, and report the result to `set_peer_inventory` and `finish_poll`.
     Poll {
         peer: PeerId,
     },

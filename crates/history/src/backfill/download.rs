@@ -12,7 +12,7 @@ use cassowary_types::p2p::{PeerId, RequestId};
 use rand::SeedableRng;
 
 use super::action::Action;
-use super::inventory::{Claims, Inventory, Item, Piece};
+use super::inventory::{Inventory, Item, PeerInventory, Piece};
 use super::limits::*;
 use super::selection::{DownloadOrder, Selector};
 use crate::download::{
@@ -30,7 +30,7 @@ pub struct DownloadOptions {
 }
 
 struct Peer {
-    claims: Claims,
+    claims: PeerInventory,
     /// `None` while an availability request is in flight.
     next_poll_time: Option<Timestamp>,
 }
@@ -125,7 +125,7 @@ impl ItemDownload {
         self.tracker.add_source(peer, now);
         self.peers
             .entry(peer)
-            .or_insert(Peer { claims: Claims::default(), next_poll_time: Some(now) });
+            .or_insert(Peer { claims: PeerInventory::default(), next_poll_time: Some(now) });
         // A source that has restarted would otherwise wait behind every silent peer.
         if let Some(index) = self.recent_sources.iter().position(|source| *source == peer) {
             self.recent_sources.remove(index);
@@ -148,7 +148,7 @@ impl ItemDownload {
         self.peers.values().any(|peer| peer.claims.items.intersects(self.get_missing()))
     }
 
-    pub fn set_claims(&mut self, id: PeerId, claims: Claims, now: Timestamp) {
+    pub fn set_peer_inventory(&mut self, id: PeerId, claims: PeerInventory, now: Timestamp) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         self.selector.update_holders(peer.claims.get_counted_items(), claims.get_counted_items());
         peer.claims = claims;
@@ -157,7 +157,7 @@ impl ItemDownload {
 
     /// Ends an `Action::Poll` that brought `claims`. Announcements can outnumber the packets of the
     /// items, so the next one is asked for soon only if it may change what this node requests.
-    pub fn handle_announcement(&mut self, id: PeerId, claims: Claims, now: Timestamp) {
+    pub fn handle_announcement(&mut self, id: PeerId, claims: PeerInventory, now: Timestamp) {
         let Some(peer) = self.peers.get(&id) else { return };
         let offered_count = claims.items.count_common_items(self.get_missing());
         // A holder's announcements name its uploads, which must not be requested again.
@@ -167,7 +167,7 @@ impl ItemDownload {
         if claims == peer.claims {
             interval = interval.max(POLL_RETRY_INTERVAL);
         }
-        self.set_claims(id, claims, now);
+        self.set_peer_inventory(id, claims, now);
         self.finish_poll(id, now + interval);
     }
 
@@ -213,7 +213,7 @@ impl ItemDownload {
             (Failure::Unavailable, Some(state)) => {
                 let mut claims = state.claims.clone();
                 claims.items.remove(item);
-                self.set_claims(peer, claims, now);
+                self.set_peer_inventory(peer, claims, now);
             }
             _ => {}
         }

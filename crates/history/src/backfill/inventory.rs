@@ -75,7 +75,7 @@ impl crate::download::Subject for Piece {
 
 /// What a peer says about itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Claims {
+pub struct PeerInventory {
     pub items: Inventory,
     /// The items that it has just uploaded. Only those of a peer that is not downloading count.
     pub recent_uploads: Inventory,
@@ -85,7 +85,7 @@ pub struct Claims {
     pub is_legacy: bool,
 }
 
-impl Claims {
+impl PeerInventory {
     /// Returns the items that count towards rarity: those of which a joiner is known to have a copy.
     pub(super) fn get_counted_items(&self) -> &Inventory {
         if self.is_downloading { &self.items } else { &self.recent_uploads }

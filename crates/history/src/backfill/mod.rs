@@ -17,7 +17,9 @@ mod uploads;
 pub use action::Action;
 pub use announcer::Announcer;
 pub use download::{DownloadOptions, ItemDownload};
-pub use inventory::{Claims, Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS, Part, Piece};
+pub use inventory::{
+    Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS, Part, PeerInventory, Piece,
+};
 pub use joiners::JoinerProtection;
 pub use selection::DownloadOrder;
 pub use uploads::{UploadClass, UploadQueue, UploadRequest};

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::{Rng, RngExt};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::inventory::{Claims, Inventory, Item, ItemKind, Piece, iter_word};
+use super::inventory::{Inventory, Item, ItemKind, PeerInventory, Piece, iter_word};
 use super::limits::{
     MAX_PRIORITIZED_ITEMS, MAX_RANKED_RUNS, MAX_SCANNED_CANDIDATES, RECENT_ITEM_COUNT,
 };
@@ -151,7 +151,7 @@ impl Selector {
     }
 
     /// Returns the best piece for a peer with `claims`.
-    pub fn select_piece(&mut self, claims: &Claims, offer: &Offer<Piece>) -> Option<Piece> {
+    pub fn select_piece(&mut self, claims: &PeerInventory, offer: &Offer<Piece>) -> Option<Piece> {
         let is_among = |piece: &Piece, others: &[&Piece]| {
             others.iter().any(|it| *it == piece || (it.item == piece.item && piece.part.is_none()))
         };

@@ -30,9 +30,9 @@ fn peer_that_timed_out_once_gets_a_turn_among_renewed_forgers() {
         let (peer, now) =
             (PeerId(Root::repeat_byte(step)), Duration::from_millis(125) * step.into());
         download.add_peer(peer, now);
-        download.set_claims(
+        download.set_peer_inventory(
             peer,
-            Claims { items: inventory.clone(), ..Claims::default() },
+            PeerInventory { items: inventory.clone(), ..PeerInventory::default() },
             Duration::ZERO,
         );
         for action in download.poll_actions(now) {
@@ -56,8 +56,12 @@ fn create_proven_download(items: &Inventory, peer_count: u8) -> ItemDownload {
     for peer in (0..peer_count).map(|byte| PeerId(Root::repeat_byte(byte))) {
         download.add_peer(peer, Duration::ZERO);
         download.tracker.mark_proven(peer);
-        let claims = Claims { items: items.clone(), is_downloading: true, ..Claims::default() };
-        download.set_claims(peer, claims, Duration::ZERO);
+        let claims = PeerInventory {
+            items: items.clone(),
+            is_downloading: true,
+            ..PeerInventory::default()
+        };
+        download.set_peer_inventory(peer, claims, Duration::ZERO);
     }
     download
 }
@@ -146,11 +150,13 @@ fn delay_that_the_download_does_not_cause_leaves_most_sources_in_use() {
 fn delay_does_not_keep_a_node_from_using_the_slow_peers_that_it_finds() {
     let (mut download, delay) = (create_download_with_many_sources(), Duration::from_millis(100));
     let get_peer = |index| PeerId(Root::repeat_byte(index));
-    let claims = Claims { items: download.get_missing().clone(), ..Claims::default() };
-    (0..40)
-        .for_each(|index| download.set_claims(get_peer(index), Claims::default(), Duration::ZERO));
+    let claims =
+        PeerInventory { items: download.get_missing().clone(), ..PeerInventory::default() };
+    (0..40).for_each(|index| {
+        download.set_peer_inventory(get_peer(index), PeerInventory::default(), Duration::ZERO)
+    });
     let counts = (0..40).flat_map(|index| {
-        download.set_claims(get_peer(index), claims.clone(), Duration::ZERO);
+        download.set_peer_inventory(get_peer(index), claims.clone(), Duration::ZERO);
         let round = 3 * u32::from(index);
         count_sources(
             &mut download,
@@ -170,9 +176,9 @@ fn common_chunks_precede_rare_payloads_of_which_a_joiner_has_a_copy() {
     let mut download = create_proven_download(&items, 4);
     items[ItemKind::Payloads] = (0..100).collect();
     download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
-    download.set_claims(
+    download.set_peer_inventory(
         PeerId(Root::ZERO),
-        Claims { items, is_downloading: true, ..Claims::default() },
+        PeerInventory { items, is_downloading: true, ..PeerInventory::default() },
         Duration::ZERO,
     );
     let requests = poll_requests(&mut download, Duration::ZERO);
@@ -190,9 +196,9 @@ fn download_beside_silent_peers(are_proven: [bool; 2], claimed_bytes: usize) -> 
     download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
     for peer in (0..=10).map(|byte| PeerId(Root::repeat_byte(byte))) {
         download.add_peer(peer, Duration::ZERO);
-        download.set_claims(
+        download.set_peer_inventory(
             peer,
-            Claims { items: items.clone(), ..Claims::default() },
+            PeerInventory { items: items.clone(), ..PeerInventory::default() },
             Duration::ZERO,
         );
         if are_proven[usize::from(peer == honest_peer)] {
@@ -385,9 +391,9 @@ fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
         download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
         for peer in (0..24).map(|byte| PeerId(Root::repeat_byte(byte))) {
             download.add_peer(peer, Duration::ZERO);
-            download.set_claims(
+            download.set_peer_inventory(
                 peer,
-                Claims { items: items.clone(), ..Claims::default() },
+                PeerInventory { items: items.clone(), ..PeerInventory::default() },
                 Duration::ZERO,
             );
         }
@@ -415,9 +421,9 @@ fn measure_wait_among_silent_peers(is_proven: bool, is_connected: fn(u64) -> boo
     download.set_missing(items.clone(), &Inventory::default(), Duration::ZERO);
     let connect_peer = |download: &mut ItemDownload, peer, now| {
         download.add_peer(peer, now);
-        download.set_claims(
+        download.set_peer_inventory(
             peer,
-            Claims { items: items.clone(), ..Claims::default() },
+            PeerInventory { items: items.clone(), ..PeerInventory::default() },
             Duration::ZERO,
         );
     };
@@ -473,7 +479,11 @@ fn create_download_with_new_peers(item_count: u64, peer_count: u8) -> ItemDownlo
 fn connect_holder(download: &mut ItemDownload, byte: u8, now: Duration) -> PeerId {
     let (peer, items) = (PeerId(Root::repeat_byte(byte)), download.get_missing().clone());
     download.add_peer(peer, now);
-    download.set_claims(peer, Claims { items, ..Claims::default() }, Duration::ZERO);
+    download.set_peer_inventory(
+        peer,
+        PeerInventory { items, ..PeerInventory::default() },
+        Duration::ZERO,
+    );
     peer
 }
 

@@ -12,7 +12,7 @@ use cassowary_types::{Checkpoint, NetworkConfig, Timestamp};
 use super::assembly::{Assembly, HEADER_PIECE};
 use crate::backfill::limits::{MIN_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
 use crate::backfill::{
-    Action, Claims, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, ItemSet, Piece,
+    Action, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, ItemSet, PeerInventory, Piece,
 };
 use crate::download::{Failure, Urgency};
 use crate::messages::{
@@ -174,11 +174,11 @@ impl CheckpointDownload {
             now,
         );
         if is_refused && self.keyless_peers.insert(peer) {
-            self.update_claims(peer, now);
+            self.update_peer_inventory(peer, now);
         }
     }
 
-    fn update_claims(&mut self, peer: PeerId, now: Timestamp) {
+    fn update_peer_inventory(&mut self, peer: PeerId, now: Timestamp) {
         let pieces = match self.answers.get(&peer) {
             Some(Ok(CheckpointStatus::Ready)) => (0..MAX_PIECE_COUNT).collect(),
             // A peer on another chain can have other keys.
@@ -188,9 +188,9 @@ impl CheckpointDownload {
                 .filter(|index| self.assembly.find_keys_request(*index).is_some())
                 .collect(),
         };
-        self.pieces.set_claims(
+        self.pieces.set_peer_inventory(
             peer,
-            Claims { items: to_inventory(pieces), ..Claims::default() },
+            PeerInventory { items: to_inventory(pieces), ..PeerInventory::default() },
             now,
         );
     }
@@ -208,7 +208,7 @@ impl CheckpointDownload {
             Err(_) => return self.pieces.finish_poll(peer, now + POLL_RETRY_INTERVAL),
         };
         let previous_answer = self.answers.insert(peer, answer);
-        self.update_claims(peer, now);
+        self.update_peer_inventory(peer, now);
         let interval = match answer {
             // The next request may start the replay.
             Ok(CheckpointStatus::NeedsReplay) if previous_answer.is_none() => Duration::ZERO,
@@ -266,7 +266,7 @@ impl CheckpointDownload {
         );
         if item.index == HEADER_PIECE {
             let peers = Vec::from_iter(self.answers.keys().copied());
-            peers.into_iter().for_each(|peer| self.update_claims(peer, now));
+            peers.into_iter().for_each(|peer| self.update_peer_inventory(peer, now));
         }
         self.result = outcome?;
         Ok(())

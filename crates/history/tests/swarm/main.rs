@@ -7,7 +7,7 @@ mod model;
 use std::time::Duration;
 
 use cassowary_history::backfill::{
-    Action, Claims, DownloadOrder, Inventory, ItemDownload, ItemKind,
+    Action, DownloadOrder, Inventory, ItemDownload, ItemKind, PeerInventory,
 };
 use cassowary_history::download::Urgency;
 use cassowary_types::p2p::{PeerId, RequestId};
@@ -67,7 +67,11 @@ fn downloading_peers_that_announce_nothing_do_not_end_the_search() {
     download.set_missing(missing, &Inventory::default(), now);
     for peer in (0..40).map(|byte| PeerId(Root::repeat_byte(byte))) {
         download.add_peer(peer, now);
-        download.set_claims(peer, Claims { is_downloading: true, ..Claims::default() }, now);
+        download.set_peer_inventory(
+            peer,
+            PeerInventory { is_downloading: true, ..PeerInventory::default() },
+            now,
+        );
     }
     assert!(download.poll_actions(now).contains(&Action::FindPeers));
 }

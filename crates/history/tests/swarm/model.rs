@@ -10,8 +10,8 @@ use cassowary_history::backfill::limits::{
     MAX_REQUESTS, MAX_UPLOAD_BYTES, REQUEST_TIMEOUT, RESERVED_POOL,
 };
 use cassowary_history::backfill::{
-    Action, Announcer, Claims, DownloadOptions, DownloadOrder, Inventory, Item, ItemDownload,
-    ItemKind, UploadClass, UploadQueue, UploadRequest,
+    Action, Announcer, DownloadOptions, DownloadOrder, Inventory, Item, ItemDownload, ItemKind,
+    PeerInventory, UploadClass, UploadQueue, UploadRequest,
 };
 use cassowary_history::download::{Failure, Urgency};
 use cassowary_types::p2p::{InboundId, LinkLoad, PeerId, RequestId};
@@ -78,7 +78,7 @@ struct Request {
 enum Event {
     Connect(usize, PeerId),
     Poll(usize, PeerId),
-    Availability(usize, PeerId, Claims),
+    Availability(usize, PeerId, PeerInventory),
     Request(Request),
     Response(Request),
     Checked(Request),
@@ -347,7 +347,7 @@ impl Swarm {
         }
         let node = &mut self.nodes[index];
         let (requests, recent_uploads) = node.announcer.take_due_requests(now);
-        let claims = Claims {
+        let claims = PeerInventory {
             items: node.held.clone(),
             recent_uploads: recent_uploads.clone(),
             is_downloading: node.role != Role::Holder && node.completion_time.is_none(),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cassowary_history::announcement::Announcement;
 use cassowary_history::backfill::limits::{MAX_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
 use cassowary_history::backfill::{
-    Action, Claims, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, Piece,
+    Action, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, PeerInventory, Piece,
 };
 use cassowary_history::download::{Failure, Urgency};
 use cassowary_history::messages::{Availability, HistoryQuery, MAX_AVAILABILITY_BYTES};
@@ -24,7 +24,7 @@ use cassowary_types::p2p::{
 use cassowary_types::{Decode, Slot, Timestamp};
 
 use super::assemblies::{Assemblies, FetchTarget, VerifiedPiece};
-use super::coverage::{MissingItems, build_announcement, list_claims};
+use super::coverage::{MissingItems, build_announcement, list_peer_inventory};
 use super::jobs::{Task, Written};
 use super::link::LinkDownload;
 use super::outbox::{Outbox, POLL_TIMEOUT, Purpose};
@@ -153,19 +153,19 @@ impl Backfill {
             ),
         };
         if let Some(anchor) = &self.anchor {
-            let claims = list_claims(&announcement, anchor, &self.missing.payloads);
-            self.items.handle_announcement(peer, Claims { is_legacy, ..claims }, now);
+            let claims = list_peer_inventory(&announcement, anchor, &self.missing.payloads);
+            self.items.handle_announcement(peer, PeerInventory { is_legacy, ..claims }, now);
         }
         self.peer_announcements.insert(peer, (announcement, is_legacy));
         Ok(())
     }
 
     /// What an announcement offers depends on the anchor and on the missing payloads.
-    fn update_claims(&mut self, now: Timestamp) {
+    fn update_peer_inventory(&mut self, now: Timestamp) {
         let Some(anchor) = &self.anchor else { return };
         for (peer, &(ref announcement, is_legacy)) in &self.peer_announcements {
-            let claims = list_claims(announcement, anchor, &self.missing.payloads);
-            self.items.set_claims(*peer, Claims { is_legacy, ..claims }, now);
+            let claims = list_peer_inventory(announcement, anchor, &self.missing.payloads);
+            self.items.set_peer_inventory(*peer, PeerInventory { is_legacy, ..claims }, now);
         }
     }
 
@@ -426,7 +426,7 @@ impl Backfill {
         {
             self.items.prioritize(item);
         }
-        self.update_claims(now);
+        self.update_peer_inventory(now);
     }
 }
 

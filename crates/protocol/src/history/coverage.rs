@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use cassowary_history::announcement::{Announcement, RangeSet};
-use cassowary_history::backfill::{Claims, Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS};
+use cassowary_history::backfill::{
+    Inventory, Item, ItemKind, ItemSet, PAYLOAD_ITEM_SLOTS, PeerInventory,
+};
 use cassowary_history::{HistoryAnchor, PayloadRequest};
 use cassowary_storage::HistoryCoverage;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
@@ -87,11 +89,11 @@ pub fn build_announcement(coverage: &HistoryCoverage, missing: &Inventory) -> An
 }
 
 /// Returns the items whose requests under `anchor` a peer with `announcement` can answer.
-pub(super) fn list_claims(
+pub(super) fn list_peer_inventory(
     announcement: &Announcement,
     anchor: &HistoryAnchor,
     missing_payloads: &MissingPayloads,
-) -> Claims {
+) -> PeerInventory {
     let (own_slot, peer_slot) = (anchor.get_slot(), announcement.anchor_slot);
     let (own_period, peer_period) = (get_period(own_slot), get_period(peer_slot));
     let chunk_end = if peer_slot >= own_slot {
@@ -102,7 +104,8 @@ pub(super) fn list_claims(
         // The peer has no branches for the chunks of its unfinished period.
         peer_period * SLOTS_PER_PERIOD / SLOTS_PER_CHUNK
     };
-    let mut claims = Claims { is_downloading: announcement.is_downloading, ..Claims::default() };
+    let mut claims =
+        PeerInventory { is_downloading: announcement.is_downloading, ..PeerInventory::default() };
     let [periods, records, payloads, blocks] = &announcement.stored;
     claims.items[ItemKind::Records] = records.to_set(chunk_end);
     claims.items[ItemKind::Blocks] = blocks.to_set(chunk_end);

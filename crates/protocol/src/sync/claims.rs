@@ -42,7 +42,7 @@ impl Query<'_> {
 }
 
 #[derive(Debug, Default)]
-pub struct Claims {
+pub struct PeerClaims {
     status: Status,
     /// The votes of the last status, and the peer's clock slot when each first had its digest.
     vote_history: Vec<(VoteSummary, Slot)>,
@@ -69,7 +69,7 @@ pub struct Claims {
     pub vote_cursors: RepairCursors,
 }
 
-impl Claims {
+impl PeerClaims {
     pub fn set_status(&mut self, status: Status, chain: &Chain) {
         // The leaves go before older claims, each of which can cost a failed request and its backoff.
         for leaf in status.leaves.iter().skip(1).rev() {

@@ -31,7 +31,7 @@ use cassowary_types::p2p::*;
 use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp};
 
 use self::authentication::Authentication;
-use self::claims::{Claims, Query};
+use self::claims::{PeerClaims, Query};
 use self::exchange::Exchange;
 use self::fetch_class::{FetchClass, Subject};
 use self::fetches::Fetches;
@@ -54,7 +54,7 @@ const VOTE_REPAIR_TWELFTHS: u32 = 7;
 const PAYLOAD_SEARCH_PEER_COUNT: usize = 3;
 
 pub(crate) struct Sync {
-    claims: BTreeMap<PeerId, Claims>,
+    claims: BTreeMap<PeerId, PeerClaims>,
     exchange: Exchange,
     fetches: Fetches,
     requester: Requester,
@@ -136,7 +136,7 @@ impl Sync {
     pub fn take_source_head_slot(&mut self) -> Slot {
         let sources = self.block_responses.iter().filter_map(|it| self.claims.get(&it.fetch.peer));
         sources
-            .map(Claims::get_head_slot)
+            .map(PeerClaims::get_head_slot)
             .fold(std::mem::take(&mut self.source_head_slot), Slot::max)
     }
 
@@ -157,17 +157,17 @@ impl Sync {
     }
 
     pub fn find_highest_finalized_epoch(&self) -> Epoch {
-        self.claims.values().map(Claims::get_finalized_epoch).max().unwrap_or(0)
+        self.claims.values().map(PeerClaims::get_finalized_epoch).max().unwrap_or(0)
     }
 
     /// Returns the lowest head of the peers that have claimed to be current in `first_slot` or later.
     pub fn find_lowest_current_head_slot(&self, first_slot: Slot) -> Option<Slot> {
         let current_peers = self.claims.values().filter(|claims| claims.is_current_in(first_slot));
-        current_peers.map(Claims::get_head_slot).min()
+        current_peers.map(PeerClaims::get_head_slot).min()
     }
 
     pub fn add_peer(&mut self, peer: PeerId, now: Timestamp) {
-        self.claims.insert(peer, Claims::default());
+        self.claims.insert(peer, PeerClaims::default());
         self.exchange.add_peer(peer, now);
     }
 

@@ -135,7 +135,7 @@ fn leaf_of_the_latest_status_is_requested_before_blocks_that_earlier_votes_name(
     let leaf = Leaf { slot: 10, root: Root::repeat_byte(1) };
     let mut status = Status::new(&importer.chain, &mut importer.pools, true, 10);
     status.leaves.push(leaf);
-    let mut claims = Claims::default();
+    let mut claims = PeerClaims::default();
     claims.set_status(status.clone(), &importer.chain);
     claims.add_block_target(Leaf { slot: Slot::MAX, root: Root::repeat_byte(2) }, &importer.chain);
     claims.set_status(status, &importer.chain);

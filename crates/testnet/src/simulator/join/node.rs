@@ -10,7 +10,7 @@ use cassowary_history::backfill::limits::{
     MAX_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL, REQUEST_TIMEOUT,
 };
 use cassowary_history::backfill::{
-    Action, Announcer, Claims, DownloadOptions, Inventory, Item, ItemDownload, ItemKind,
+    Action, Announcer, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, PeerInventory,
     UploadClass, UploadQueue, UploadRequest,
 };
 use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES, Urgency};
@@ -184,7 +184,7 @@ impl SwarmNode {
                         self.download.handle_failure(id, Failure::from(error), now)
                     }
                     (Some(None), Ok(body)) => {
-                        let claims = self.list_claims(decode_message(&body)?);
+                        let claims = self.list_peer_inventory(decode_message(&body)?);
                         self.download.handle_announcement(peer, claims, now);
                     }
                     (Some(None), Err(_)) => {
@@ -210,9 +210,11 @@ impl SwarmNode {
         Ok(())
     }
 
-    fn list_claims(&self, availability: Availability) -> Claims {
-        let mut claims =
-            Claims { is_downloading: availability.is_downloading, ..Claims::default() };
+    fn list_peer_inventory(&self, availability: Availability) -> PeerInventory {
+        let mut claims = PeerInventory {
+            is_downloading: availability.is_downloading,
+            ..PeerInventory::default()
+        };
         claims.items[ItemKind::Records] = availability.chunks.to_set(self.history.chunk_count);
         for bitmap in &availability.recent_uploads {
             claims.recent_uploads[ItemKind::Records] = bitmap.to_set(self.history.chunk_count);
