@@ -67,7 +67,7 @@ pub struct Piece {
     pub part: Option<Part>,
 }
 
-impl crate::download::Subject for Piece {
+impl crate::download::RequestedData for Piece {
     fn overlaps(&self, other: &Self) -> bool {
         self == other
     }

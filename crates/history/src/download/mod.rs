@@ -16,5 +16,5 @@ pub use limits::{
     MAX_PIECE_RESPONSE_BYTES, MIN_PIECE_BYTES, OPEN_REQUEST_FACTOR, SILENT_READ_COPIES_PER_DELAY,
 };
 pub use payload_pieces::*;
-pub use request::{Failure, NewRequest, Offer, Selection, Subject, TrackerEvent};
+pub use request::{Failure, NewRequest, Offer, RequestedData, Selection, TrackerEvent};
 pub use tracker::{RequestTracker, TrackerOptions, Urgency};

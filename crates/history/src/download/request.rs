@@ -6,7 +6,7 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::{PeerId, Refusal, RequestError, RequestId};
 
 /// What one request asks for.
-pub trait Subject {
+pub trait RequestedData {
     /// Returns whether the responses for both subjects start with the same data.
     fn overlaps(&self, other: &Self) -> bool;
 }

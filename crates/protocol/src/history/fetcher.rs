@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cassowary_history::backfill::{DownloadOptions, Part};
 use cassowary_history::download::{
-    Failure, MAX_PIECE_RESPONSE_BYTES, NewRequest, Offer, RequestTracker, Selection, Subject,
+    Failure, MAX_PIECE_RESPONSE_BYTES, NewRequest, Offer, RequestTracker, RequestedData, Selection,
     TrackerEvent, TrackerOptions, Urgency,
 };
 use cassowary_history::{ChunkContents, HistoryAnchor, VerifiedBlocks};
@@ -47,7 +47,7 @@ pub(super) struct FetchPiece {
     part: Option<Part>,
 }
 
-impl Subject for FetchPiece {
+impl RequestedData for FetchPiece {
     fn overlaps(&self, other: &Self) -> bool {
         self == other
     }

@@ -7,7 +7,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::FinalizedBlocksRequest;
 use cassowary_types::{Epoch, Root, Slot, get_start_slot};
 
-use super::fetch_class::{FetchClass, Subject};
+use super::fetch_class::{FetchClass, FetchRequest};
 use super::history_gap::GapProof;
 use super::limits::*;
 use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, get_short_id, summarize_votes};
@@ -24,7 +24,7 @@ pub struct Query<'a> {
     pub class: FetchClass,
     pub max_count: usize,
     /// What other requests are fetching.
-    pub reserved: &'a [&'a Subject],
+    pub reserved: &'a [&'a FetchRequest],
     /// The last block that any peer has delivered in the class. It may still wait for its import.
     pub last_block: Option<Leaf>,
     /// The `BlockResponse::queue_weight` of the class's responses that wait for their import.
@@ -146,9 +146,9 @@ impl PeerClaims {
     }
 
     /// Drops the claim that led to a failed request for `subject`.
-    pub fn record_failure(&mut self, class: FetchClass, subject: &Subject) {
+    pub fn record_failure(&mut self, class: FetchClass, subject: &FetchRequest) {
         match subject {
-            Subject::Blocks(request) if class == FetchClass::OtherBlocks => {
+            FetchRequest::Blocks(request) if class == FetchClass::OtherBlocks => {
                 self.block_targets.retain(|target| target.root != request.target);
             }
             _ => _ = self.failed_classes.insert(class),
@@ -170,7 +170,11 @@ impl PeerClaims {
         Some(key.1)
     }
 
-    pub fn find_offer(&mut self, query: &Query, importer: &mut Importer) -> Selection<Subject> {
+    pub fn find_offer(
+        &mut self,
+        query: &Query,
+        importer: &mut Importer,
+    ) -> Selection<FetchRequest> {
         let (chain, finalized) = (&importer.chain, self.status.finalized);
         // The peer's own chain can need that block, so this request waits for no other.
         if query.class == FetchClass::OtherBlocks
@@ -178,7 +182,7 @@ impl PeerClaims {
         {
             let parent = chain.get_store().get_slot_and_parent(target);
             let known_roots = Vec::from_iter(parent.map(|(_, parent_root)| parent_root));
-            return Selection::Request(Subject::Blocks(BlocksRequest {
+            return Selection::Request(FetchRequest::Blocks(BlocksRequest {
                 target,
                 known_roots,
                 max_count: 1,
@@ -218,8 +222,9 @@ impl PeerClaims {
                 let is_reserved = |target: &&Leaf| {
                     let mut reserved = query.reserved.iter();
                     query.queued_count > 0
-                        || reserved
-                            .any(|it| matches!(it, Subject::Blocks(it) if it.target == target.root))
+                        || reserved.any(
+                            |it| matches!(it, FetchRequest::Blocks(it) if it.target == target.root),
+                        )
                 };
                 let build_request =
                     |targets: Vec<&Leaf>| self.build_blocks_request(*targets[0], query, chain);
@@ -242,7 +247,7 @@ impl PeerClaims {
         }
     }
 
-    fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Selection<Subject> {
+    fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Selection<FetchRequest> {
         let end_slot = get_start_slot(self.status.finalized.epoch);
         let is_continuation_unknown = self.is_on_other_chain && query.queued_count > 0;
         if is_continuation_unknown || !query.needs_blocks(end_slot.saturating_add(SLOTS_PER_EPOCH))
@@ -258,7 +263,7 @@ impl PeerClaims {
         let (start_slot, max_count) = match (probe, self.status.leaves.first()) {
             (Some(Probe::FinalizedBlocks { start_slot }), _) => (start_slot, PROBE_BLOCK_COUNT),
             (Some(Probe::HeadBlocks), Some(head)) => {
-                return Selection::Request(Subject::Blocks(BlocksRequest {
+                return Selection::Request(FetchRequest::Blocks(BlocksRequest {
                     target: head.root,
                     known_roots: Vec::new(),
                     max_count: GAP_PROOF_BLOCK_COUNT,
@@ -266,7 +271,7 @@ impl PeerClaims {
             }
             _ => (last_slot + 1, query.max_count as u64),
         };
-        Selection::Request(Subject::FinalizedBlocks(FinalizedBlocksRequest {
+        Selection::Request(FetchRequest::FinalizedBlocks(FinalizedBlocksRequest {
             start_slot,
             max_count,
         }))
@@ -274,7 +279,7 @@ impl PeerClaims {
 
     /// Names held blocks densely from the target's slot and sparsely towards the finalized block.
     /// The server starts after the newest that is on the target's chain, so a gap is sent again.
-    fn build_blocks_request(&self, target: Leaf, query: &Query, chain: &Chain) -> Subject {
+    fn build_blocks_request(&self, target: Leaf, query: &Query, chain: &Chain) -> FetchRequest {
         let (head, leaves) = (chain.get_head(), chain.get_leaves(MAX_KNOWN_LEAF_COUNT));
         let mut known_roots = BTreeSet::from([chain.get_finalized().root]);
         let own_block =
@@ -291,7 +296,7 @@ impl PeerClaims {
                 .take_while(|slot| *slot > finalized_slot);
             known_roots.extend(slots.filter_map(|slot| chain.get_ancestor(tip_root, slot)));
         }
-        Subject::Blocks(BlocksRequest {
+        FetchRequest::Blocks(BlocksRequest {
             target: target.root,
             known_roots: known_roots.into_iter().collect(),
             max_count: query.max_count as u64,
@@ -318,7 +323,7 @@ impl PeerClaims {
     }
 
     /// A payload that a child builds on may have reached the peer since its status.
-    fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Selection<Subject> {
+    fn offer_other_payloads(&mut self, query: &Query, chain: &Chain) -> Selection<FetchRequest> {
         // The search would pass over every payload that `FetchClass::HeadPayloads` has yet to fetch.
         if !self.failed_classes.contains(&FetchClass::HeadPayloads)
             && let Some(payload) = chain.iter_needed_payloads().nth(MAX_HEAD_PAYLOAD_BACKLOG)
@@ -349,7 +354,7 @@ impl PeerClaims {
 
     /// A peer with fewer signers fetches from this node first, and then has at least as many. If its
     /// digest is the same two slots later, a limit has dropped those votes, and it may still have others.
-    fn offer_votes(&mut self, query: &Query, importer: &mut Importer) -> Selection<Subject> {
+    fn offer_votes(&mut self, query: &Query, importer: &mut Importer) -> Selection<FetchRequest> {
         let Importer { chain, pools, .. } = importer;
         let (own_summaries, clock_slot) = (summarize_votes(pools, chain), self.status.clock_slot);
         self.status.votes.retain(|summary| {
@@ -367,10 +372,11 @@ impl PeerClaims {
                 })
         });
         let is_reserved = |slot: &Slot| {
-            (query.reserved.iter()).any(|it| matches!(it, Subject::Votes(it) if it.contains(slot)))
+            (query.reserved.iter())
+                .any(|it| matches!(it, FetchRequest::Votes(it) if it.contains(slot)))
         };
         let slots = self.status.votes.iter().map(|summary| summary.slot);
-        offer_items(slots, is_reserved, query.max_count, Subject::Votes)
+        offer_items(slots, is_reserved, query.max_count, FetchRequest::Votes)
     }
 }
 
@@ -382,19 +388,20 @@ pub fn is_missing(block: Leaf, chain: &Chain) -> bool {
 fn offer_payloads(
     payloads: impl Iterator<Item = MissingPayload>,
     query: &Query,
-) -> Selection<Subject> {
+) -> Selection<FetchRequest> {
     let is_reserved = |root: &Root| {
-        (query.reserved.iter()).any(|it| matches!(it, Subject::Payloads(it) if it.contains(root)))
+        (query.reserved.iter())
+            .any(|it| matches!(it, FetchRequest::Payloads(it) if it.contains(root)))
     };
-    offer_items(payloads.map(|it| it.root), is_reserved, query.max_count, Subject::Payloads)
+    offer_items(payloads.map(|it| it.root), is_reserved, query.max_count, FetchRequest::Payloads)
 }
 
 fn offer_items<Item>(
     items: impl Iterator<Item = Item>,
     is_reserved: impl Fn(&Item) -> bool,
     max_count: usize,
-    create_subject: impl Fn(Vec<Item>) -> Subject,
-) -> Selection<Subject> {
+    create_subject: impl Fn(Vec<Item>) -> FetchRequest,
+) -> Selection<FetchRequest> {
     let mut items = items.peekable();
     if items.peek().is_none() {
         return Selection::Exhausted;

@@ -78,7 +78,7 @@ impl FetchClass {
 
 /// What one request asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Subject {
+pub enum FetchRequest {
     FinalizedBlocks(FinalizedBlocksRequest),
     Blocks(BlocksRequest),
     Payloads(Vec<Root>),
@@ -86,7 +86,7 @@ pub enum Subject {
     Votes(Vec<Slot>),
 }
 
-impl Subject {
+impl FetchRequest {
     pub fn new_piece(root: Root, index: u32) -> Self {
         Self::PayloadPiece(PayloadPieceRequest { root, index })
     }

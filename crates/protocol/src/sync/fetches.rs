@@ -10,7 +10,7 @@ use cassowary_history::download::{
 use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
 use cassowary_types::{Root, Timestamp};
 
-use super::fetch_class::{FetchClass, Subject};
+use super::fetch_class::{FetchClass, FetchRequest};
 use super::limits::{MAX_RESPONSE_BYTES, RESPONSE_TARGET_BYTES};
 use super::requester::Requester;
 use crate::import::Context;
@@ -24,7 +24,7 @@ pub struct Fetch {
     pub id: RequestId,
     pub peer: PeerId,
     pub class: FetchClass,
-    pub subject: Subject,
+    pub subject: FetchRequest,
     /// Whether the peer has claimed data of the class again since the request.
     pub has_later_offer: bool,
     /// Whether the peer was known to run release 0.5.3.
@@ -34,7 +34,7 @@ pub struct Fetch {
     response: (usize, Duration),
 }
 
-impl cassowary_history::download::Subject for Fetch {
+impl cassowary_history::download::RequestedData for Fetch {
     fn overlaps(&self, other: &Self) -> bool {
         self.subject.overlaps(&other.subject)
     }
@@ -82,7 +82,7 @@ impl Fetches {
     /// Call it when `fetch` has brought the header or a piece of the payload `root`. Other requests that start
     /// with that payload would bring the header again, or from a 0.5.3 peer the same bytes as the pieces.
     pub fn cancel_whole_fetches(&mut self, fetch: &Fetch, root: Root) {
-        let is_obsolete = |other: &Fetch| matches!(&other.subject, Subject::Payloads(it) if it.first() == Some(&root));
+        let is_obsolete = |other: &Fetch| matches!(&other.subject, FetchRequest::Payloads(it) if it.first() == Some(&root));
         let (class, now) =
             (&mut self.classes[fetch.class as usize], fetch.send_time + fetch.response.1);
         class.tracker.cancel_requests(is_obsolete, now);
@@ -185,8 +185,8 @@ impl Fetches {
         for ClassState { tracker, assemblies, .. } in &mut self.classes {
             assemblies.retain(|root| is_missing(*root));
             let is_obsolete = |fetch: &Fetch| match &fetch.subject {
-                Subject::Payloads(roots) => !roots.iter().any(|root| is_missing(*root)),
-                Subject::PayloadPiece(piece) => {
+                FetchRequest::Payloads(roots) => !roots.iter().any(|root| is_missing(*root)),
+                FetchRequest::PayloadPiece(piece) => {
                     !assemblies.get(&piece.root).is_some_and(|it| it.is_missing(piece.index))
                 }
                 _ => false,
@@ -198,7 +198,12 @@ impl Fetches {
     /// `select_subject` gets the most items to ask for, and the subjects that are reserved.
     pub fn send_fetches(
         &mut self,
-        mut select_subject: impl FnMut(PeerId, FetchClass, usize, &[&Subject]) -> Selection<Subject>,
+        mut select_subject: impl FnMut(
+            PeerId,
+            FetchClass,
+            usize,
+            &[&FetchRequest],
+        ) -> Selection<FetchRequest>,
         requester: &mut Requester,
         context: &mut Context,
     ) {
@@ -235,7 +240,7 @@ impl Fetches {
                 let others = offer.reserved.iter().filter(|fetch| fetch.peer != offer.peer);
                 let roots = others.filter_map(|fetch| fetch.subject.get_first_payload());
                 let is_new = |root: &Root| assemblies.get(root).is_some_and(|it| !it.has_pieces());
-                let new_payloads = Subject::Payloads(roots.filter(is_new).collect());
+                let new_payloads = FetchRequest::Payloads(roots.filter(is_new).collect());
                 let mut select = |fetches: &[&[&Fetch]]| {
                     let own = fetches.iter().copied().flatten().map(|fetch| &fetch.subject);
                     let reserved =
@@ -278,8 +283,8 @@ impl Fetches {
             }
             for (_, fetch) in tracker.iter_in_flight() {
                 let (subject, duration) = match &fetch.subject {
-                    Subject::PayloadPiece(piece) => {
-                        (Subject::Payloads(vec![piece.root]), requester.get_slot_duration())
+                    FetchRequest::PayloadPiece(piece) => {
+                        (FetchRequest::Payloads(vec![piece.root]), requester.get_slot_duration())
                     }
                     subject => (subject.clone(), self.retry_delay),
                 };
@@ -295,25 +300,25 @@ impl Fetches {
 fn select_with_pieces(
     assemblies: &PayloadAssemblies<Root>,
     (is_legacy, are_pieces_arriving): (bool, bool),
-    reserved: Vec<&Subject>,
-    select: impl FnOnce(&[&Subject]) -> Selection<Subject>,
-) -> Selection<Subject> {
+    reserved: Vec<&FetchRequest>,
+    select: impl FnOnce(&[&FetchRequest]) -> Selection<FetchRequest>,
+) -> Selection<FetchRequest> {
     let mut next_pieces = BTreeMap::new();
     for (&root, assembly) in assemblies.iter() {
         let mut pieces =
-            assembly.iter_missing_indices().map(|index| Subject::new_piece(root, index));
-        let is_free = |piece: &Subject| !reserved.contains(&piece);
+            assembly.iter_missing_indices().map(|index| FetchRequest::new_piece(root, index));
+        let is_free = |piece: &FetchRequest| !reserved.contains(&piece);
         let is_blocked = is_legacy
             && (are_pieces_arriving
-                || reserved.iter().any(|it| matches!(it, Subject::PayloadPiece(_))));
+                || reserved.iter().any(|it| matches!(it, FetchRequest::PayloadPiece(_))));
         next_pieces.insert(root, pieces.find(is_free).filter(|_| !is_blocked));
     }
     let blocked_roots = next_pieces.iter().filter(|(_, piece)| piece.is_none());
-    let blocked = Subject::Payloads(blocked_roots.map(|(root, _)| *root).collect());
+    let blocked = FetchRequest::Payloads(blocked_roots.map(|(root, _)| *root).collect());
     select(&[&reserved[..], &[&blocked]].concat()).map(|subject| match subject {
-        Subject::Payloads(roots) if !is_legacy => {
+        FetchRequest::Payloads(roots) if !is_legacy => {
             let piece = roots.iter().find_map(|root| next_pieces.remove(root)?);
-            piece.unwrap_or(Subject::Payloads(roots))
+            piece.unwrap_or(FetchRequest::Payloads(roots))
         }
         subject => subject,
     })

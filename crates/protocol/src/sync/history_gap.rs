@@ -7,7 +7,7 @@ use cassowary_types::{Decode, SignedBeaconBlock, Slot, Timestamp, TreeHash, get_
 
 use super::Sync;
 use super::claims::is_missing;
-use super::fetch_class::{FetchClass, Subject};
+use super::fetch_class::{FetchClass, FetchRequest};
 use super::fetches::Fetch;
 use super::messages::{Body, Leaf};
 use super::responses::Failure;
@@ -78,7 +78,8 @@ impl Sync {
         chain: &Chain,
         now: Timestamp,
     ) {
-        let (Subject::Blocks(_), Some(claims)) = (&fetch.subject, self.claims.get_mut(&fetch.peer))
+        let (FetchRequest::Blocks(_), Some(claims)) =
+            (&fetch.subject, self.claims.get_mut(&fetch.peer))
         else {
             return;
         };
@@ -109,7 +110,7 @@ impl Sync {
         let Some(claims) = self.claims.get_mut(&fetch.peer) else { return false };
         match &fetch.subject {
             subject if is_probe => claims.start_search.record_failed_probe(subject, is_refused),
-            Subject::FinalizedBlocks(request) if is_refused => {
+            FetchRequest::FinalizedBlocks(request) if is_refused => {
                 let slots = (request.start_slot, get_start_slot(claims.get_finalized_epoch()));
                 claims.start_search.begin_search(slots, self.requester.get_slot_duration(), now)
             }

@@ -33,7 +33,7 @@ use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestam
 use self::authentication::Authentication;
 use self::claims::{PeerClaims, Query};
 use self::exchange::Exchange;
-use self::fetch_class::{FetchClass, Subject};
+use self::fetch_class::{FetchClass, FetchRequest};
 use self::fetches::Fetches;
 use self::history_gap::HistoryGap;
 use self::messages::{ChainRequest, Leaf, Status};
@@ -399,7 +399,7 @@ impl Sync {
         let is_missing =
             |root| chain.get_missing_payload(root).is_some() && !chain.is_payload_unsynced(root);
         self.fetches.cancel_obsolete_fetches(is_missing, context.now);
-        let find_offer = |peer, class, max_count, reserved: &[&Subject]| {
+        let find_offer = |peer, class, max_count, reserved: &[&FetchRequest]| {
             if class == FetchClass::Votes && self.is_vote_repair_paused {
                 return Selection::Exhausted;
             }

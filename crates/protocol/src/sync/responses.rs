@@ -13,7 +13,7 @@ use cassowary_types::{
 };
 
 use super::Sync;
-use super::fetch_class::{FetchClass, Subject};
+use super::fetch_class::{FetchClass, FetchRequest};
 use super::fetches::Fetch;
 use super::limits::RESPONSE_TARGET_BYTES;
 use super::messages::{Body, Leaf, PayloadPieceRequest};
@@ -95,35 +95,37 @@ impl Sync {
         let result = match (result, &fetch.subject) {
             (
                 Err(RequestError::Refused(Refusal::InvalidRequest)),
-                Subject::Payloads(_) | Subject::PayloadPiece(_),
+                FetchRequest::Payloads(_) | FetchRequest::PayloadPiece(_),
             ) if !fetch.is_legacy => {
                 self.fetches.mark_legacy(fetch.peer, context.now);
                 self.fetches.end_fetch(&fetch, Some(download::Failure::Obsolete), context.now);
                 return Ok(());
             }
             // A peer that lacks this payload may have the others that are searched for.
-            (Err(RequestError::Refused(Refusal::Unavailable)), Subject::PayloadPiece(piece))
-                if fetch.class == FetchClass::OtherPayloads =>
-            {
+            (
+                Err(RequestError::Refused(Refusal::Unavailable)),
+                FetchRequest::PayloadPiece(piece),
+            ) if fetch.class == FetchClass::OtherPayloads => {
                 let claims = self.claims.entry(fetch.peer);
                 claims.and_modify(|claims| claims.record_unavailable_payloads(&[piece.root]));
                 Err(Failure::Obsolete)
             }
             (Err(error), _) => Err(Failure::Request(error)),
-            (Ok(body), Subject::Payloads(roots)) => {
+            (Ok(body), FetchRequest::Payloads(roots)) => {
                 self.import_payloads(&fetch, roots, body, importer)
             }
-            (Ok(body), Subject::PayloadPiece(piece)) => {
+            (Ok(body), FetchRequest::PayloadPiece(piece)) => {
                 self.import_piece(&fetch, *piece, body, importer)
             }
-            (Ok(body), Subject::Votes(slots)) => match self.decode_votes(&fetch, slots, &body) {
+            (Ok(body), FetchRequest::Votes(slots)) => match self.decode_votes(&fetch, slots, &body)
+            {
                 Ok(votes) => {
                     self.queue_votes(fetch, votes);
                     return self.import_queued_votes(importer, context);
                 }
                 Err(failure) => Err(failure),
             },
-            (Ok(body), Subject::Blocks(_) | Subject::FinalizedBlocks(_)) => {
+            (Ok(body), FetchRequest::Blocks(_) | FetchRequest::FinalizedBlocks(_)) => {
                 match decode_blocks(&body, &fetch) {
                     Ok((bodies, last_block)) => {
                         self.fetches.record_item_count(&fetch, bodies.len());
@@ -260,7 +262,7 @@ impl Sync {
                 let has_advanced =
                     claims.is_some_and(|it| it.record_last_block(fetch.class, last_block));
                 let is_complete =
-                    matches!(&fetch.subject, Subject::Blocks(it) if it.target == last_block.root);
+                    matches!(&fetch.subject, FetchRequest::Blocks(it) if it.target == last_block.root);
                 let is_progress = new_count > 0
                     || has_advanced
                     || (is_complete && importer.chain.has_block(last_block.root));
@@ -356,7 +358,7 @@ impl Sync {
             }
             match (subject, &failure) {
                 (_, Failure::Request(RequestError::Refused(Refusal::Busy))) => {}
-                (Subject::FinalizedBlocks(request), Failure::Request(error)) => {
+                (FetchRequest::FinalizedBlocks(request), Failure::Request(error)) => {
                     // Recent blocks are on every node with history, and old ones in shares.
                     context.commands.push(NetworkCommand::FindHistoryPeers);
                     context.commands.push(NetworkCommand::FindHolders { slot: request.start_slot });
@@ -370,7 +372,7 @@ impl Sync {
                         );
                     }
                 }
-                (Subject::FinalizedBlocks(request), _) => {
+                (FetchRequest::FinalizedBlocks(request), _) => {
                     claims.rewind_finalized_blocks(request.start_slot)
                 }
                 _ => {}
@@ -441,7 +443,7 @@ impl BlockResponse {
                     context.now,
                 );
             }
-            if let Subject::FinalizedBlocks(_) = self.fetch.subject {
+            if let FetchRequest::FinalizedBlocks(_) = self.fetch.subject {
                 importer.expect_finality(import.root);
             }
             self.bodies.pop_front();

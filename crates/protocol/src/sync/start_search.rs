@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cassowary_types::{Slot, Timestamp};
 
-use super::fetch_class::Subject;
+use super::fetch_class::FetchRequest;
 
 /// The minimum time between the starts of two searches with one peer.
 const SEARCH_INTERVAL_SLOTS: u32 = 8;
@@ -57,9 +57,9 @@ impl StartSearch {
     }
 
     /// `subject` is that of a fetch of `FetchClass::HeadBlocks`.
-    pub fn is_probe(&self, subject: &Subject) -> bool {
+    pub fn is_probe(&self, subject: &FetchRequest) -> bool {
         self.bounds.is_some_and(|bounds| match subject {
-            Subject::FinalizedBlocks(request) => bounds.contains_slot(request.start_slot),
+            FetchRequest::FinalizedBlocks(request) => bounds.contains_slot(request.start_slot),
             _ => bounds.find_midpoint().is_none(),
         })
     }
@@ -83,12 +83,12 @@ impl StartSearch {
 
     /// Takes a probe that the peer has refused, or answered with no block that extends a held one.
     /// Returns whether the search continues.
-    pub fn record_failed_probe(&mut self, subject: &Subject, is_refused: bool) -> bool {
+    pub fn record_failed_probe(&mut self, subject: &FetchRequest, is_refused: bool) -> bool {
         match (subject, &mut self.bounds) {
-            (Subject::FinalizedBlocks(request), Some(bounds)) if is_refused => {
+            (FetchRequest::FinalizedBlocks(request), Some(bounds)) if is_refused => {
                 bounds.refused_slot = request.start_slot;
             }
-            (Subject::FinalizedBlocks(request), Some(bounds)) => {
+            (FetchRequest::FinalizedBlocks(request), Some(bounds)) => {
                 bounds.end_slot = request.start_slot;
             }
             _ => self.end_search(),
@@ -124,8 +124,10 @@ mod tests {
                     search.select_probe(1, head_slot)
             {
                 (is_found, probe_count) = (usable_slots.contains(&start_slot), probe_count + 1);
-                let subject =
-                    Subject::FinalizedBlocks(FinalizedBlocksRequest { start_slot, max_count: 1 });
+                let subject = FetchRequest::FinalizedBlocks(FinalizedBlocksRequest {
+                    start_slot,
+                    max_count: 1,
+                });
                 assert!(probe_count <= 7 && search.is_probe(&subject));
                 assert!(search.record_failed_probe(&subject, start_slot < first_served_slot));
             }

@@ -15,7 +15,7 @@ use cassowary_types::p2p::{PeerId, RequestId};
 use super::{RequestTracker, Urgency};
 use crate::download::limits::*;
 use crate::download::peer::Peer;
-use crate::download::request::{NewRequest, Offer, Request, Selection, Subject, Trial};
+use crate::download::request::{NewRequest, Offer, Request, RequestedData, Selection, Trial};
 
 /// The peer with the lowest one is asked first.
 type Rank = (u8, u128, Reverse<u128>);
@@ -29,7 +29,7 @@ struct Capacity {
     rival_id: Option<RequestId>,
 }
 
-impl<S: Subject> RequestTracker<S> {
+impl<S: RequestedData> RequestTracker<S> {
     /// Makes offers until no peer can take a further request. `select` sends the request that it returns.
     pub fn send_requests(
         &mut self,

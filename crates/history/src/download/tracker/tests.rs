@@ -3,9 +3,9 @@
 use cassowary_types::Root;
 
 use super::*;
-use crate::download::{NewRequest, Selection, Subject};
+use crate::download::{NewRequest, RequestedData, Selection};
 
-impl Subject for PeerId {
+impl RequestedData for PeerId {
     fn overlaps(&self, other: &Self) -> bool {
         self == other
     }

@@ -8,7 +8,7 @@ use cassowary_types::{PayloadStatus, SignedBeaconBlock};
 use super::*;
 use crate::chain::limits::ENDORSED_BLOCKS_PER_SLOT;
 use crate::chain::{Chain, IgnoreReason, ImportOutcome};
-use crate::sync::fetch_class::Subject;
+use crate::sync::fetch_class::FetchRequest;
 
 const HEAL_SLOT: Slot = 400;
 
@@ -143,7 +143,7 @@ fn leaf_of_the_latest_status_is_requested_before_blocks_that_earlier_votes_name(
     let query = Query { class, max_count: 1, reserved: &[], last_block: None, queued_count: 0 };
     let offer = claims.find_offer(&query, importer);
     assert!(
-        matches!(&offer, Selection::Request(Subject::Blocks(it)) if it.target == leaf.root),
+        matches!(&offer, Selection::Request(FetchRequest::Blocks(it)) if it.target == leaf.root),
         "{offer:?}"
     );
 }
