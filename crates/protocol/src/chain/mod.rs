@@ -60,7 +60,7 @@ pub(crate) use self::states::Origin;
 use self::states::States;
 pub use self::stored_finality::{SignatureVerifier, recover_finality};
 pub use self::subnets::Subnets;
-use self::surplus::SurplusAllowance;
+use self::surplus::SurplusTokenBucket;
 use self::tree::BlockTree;
 
 /// After a `StorageError`, drop the chain: only what `get_snapshot` returned earlier is valid.
@@ -87,7 +87,7 @@ pub struct Chain {
     /// The finalized checkpoint and the number of blocks of the last summary.
     summary_extent: (Checkpoint, usize),
     has_lost_votes: bool,
-    surplus: SurplusAllowance,
+    surplus: SurplusTokenBucket,
     endorsements: Endorsements,
     /// The results of `verify_ahead`, for the next calls of `import_block`.
     verified_blocks: VecDeque<VerifiedBlock>,

@@ -12,12 +12,12 @@ use super::{Chain, IgnoreReason, LookupError, Origin};
 
 /// A token bucket that is refilled by the slots of the clock. The default value is full.
 #[derive(Debug, Default)]
-pub struct Allowance<const CAPACITY: u64, const REFILL_PER_SLOT: u64> {
+pub struct TokenBucket<const CAPACITY: u64, const REFILL_PER_SLOT: u64> {
     used_count: u64,
     slot: Slot,
 }
 
-impl<const CAPACITY: u64, const REFILL_PER_SLOT: u64> Allowance<CAPACITY, REFILL_PER_SLOT> {
+impl<const CAPACITY: u64, const REFILL_PER_SLOT: u64> TokenBucket<CAPACITY, REFILL_PER_SLOT> {
     pub fn refill_until(&mut self, slot: Slot) {
         let elapsed_slots = slot.saturating_sub(std::mem::replace(&mut self.slot, slot));
         self.used_count =
@@ -34,8 +34,8 @@ impl<const CAPACITY: u64, const REFILL_PER_SLOT: u64> Allowance<CAPACITY, REFILL
     }
 }
 
-pub type SurplusAllowance = Allowance<MAX_SURPLUS_BLOCKS, SURPLUS_BLOCKS_PER_SLOT>;
-pub type ForkBudget = Allowance<MAX_FORK_BUDGET_SLOTS, FORK_BUDGET_SLOTS_PER_SLOT>;
+pub type SurplusTokenBucket = TokenBucket<MAX_SURPLUS_BLOCKS, SURPLUS_BLOCKS_PER_SLOT>;
+pub type ForkBudget = TokenBucket<MAX_FORK_BUDGET_SLOTS, FORK_BUDGET_SLOTS_PER_SLOT>;
 
 /// The limits that a block draws on.
 #[derive(Default)]
