@@ -13,7 +13,7 @@ loses a download only if all of them have stalled: `streams_that_share_the_uplin
 
 A third test found that each class had its own queue of 256. Four full ones exceeded the request memory: of 1,200 clients, at most 11 finished in 72 s, against 214 on 0.5.1. The classes now share that limit (`size_classes_share_one_limit_of_waiting_downloads`), and 343 finished in 70 s, at the link's rate.
 
-**Tests.** `slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving` and three more in `crates/cassowary/tests/api/downloads.rs`. They use the route, and replace an expected failure that only imitated its charges.
+**Tests.** `slow_downloads_do_not_block_a_fast_one_and_outlast_archiving` and three more in `crates/cassowary/tests/api/downloads.rs`. They use the route, and replace an expected failure that only imitated its charges.
 
 **Rerun** on processes: beside six slow readers, the fast one took 0.1 s. The 400 clients finished in 70 s, without an eviction.
 
@@ -38,7 +38,7 @@ Three network namespaces, BBR, a router with 50 ms of queue; one run each, of de
 | 10 MB beside 200 readers of 1 Mbit/s; 0.34 s alone | None in 15 s | Not run here | 0.34 s |
 | 10 MB beside 64 links of 1 Mbit/s | None in 15 s | Not run | 1.1 s |
 
-**Tests.** `many_slow_downloads_leave_room_for_a_fast_one`, `connection_serves_further_requests_after_a_download` and `only_slow_downloads_that_lose_packets_keep_others_from_starting`.
+**Tests.** `many_slow_downloads_do_not_block_a_fast_one`, `connection_serves_further_requests_after_a_download` and `only_slow_downloads_that_lose_packets_keep_others_from_starting`.
 
 **Limits.** Sixteen clients whose own links are both below 0.8 Mbit/s and lossy look like a full uplink. Checkpoints, long lists of updates and envelopes that were fetched on demand are still held whole.
 The node reads a payload at least twice. Damage during a download closes its connection, and a pruned file keeps its disk space until its downloads end.

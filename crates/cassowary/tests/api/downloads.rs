@@ -57,7 +57,7 @@ fn damage_payload(disk: &MemoryDisk) {
 }
 
 #[tokio::test]
-async fn slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving() {
+async fn slow_downloads_do_not_block_a_fast_one_and_outlast_archiving() {
     let (mut node, mut builder, blocks) = start_node(&[MAX_PAYLOAD_BYTES; 3]).await;
     let mut downloads = Vec::new();
     for (slot, media_type) in [(1, SSZ), (2, SSZ), (1, JSON), (2, JSON), (1, SSZ), (2, SSZ)] {
@@ -72,7 +72,7 @@ async fn slow_downloads_leave_room_for_a_fast_one_and_outlast_archiving() {
 }
 
 #[tokio::test]
-async fn many_slow_downloads_leave_room_for_a_fast_one() {
+async fn many_slow_downloads_do_not_block_a_fast_one() {
     let (node, _, blocks) = start_node(&[MAX_PAYLOAD_BYTES]).await;
     let (expected, mut downloads) = (blocks[0].envelope.encode(), Vec::new());
     for _ in 0..40 {

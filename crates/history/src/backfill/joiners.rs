@@ -25,9 +25,9 @@ impl JoinerProtection {
     pub fn record_request(&mut self, peer: PeerId, now: Timestamp) {
         let start_time = *self.start_times.entry(peer).or_insert(now);
         let end_time = (now + JOINER_IDLE_TIMEOUT).min(start_time + MAX_JOINER_PROTECTION_TIME);
-        let has_room =
+        let has_capacity =
             self.end_times.contains_key(&peer) || self.end_times.len() < MAX_PROTECTED_JOINERS;
-        if has_room && now < end_time && self.end_times.insert(peer, end_time).is_none() {
+        if has_capacity && now < end_time && self.end_times.insert(peer, end_time).is_none() {
             self.actions.push(Action::Protect { peer, is_protected: true });
         }
     }

@@ -65,7 +65,7 @@ impl StateCache {
     }
 
     /// Returns whether another state fits without displacing one that is being downloaded.
-    pub fn has_room(&self, now: Timestamp) -> bool {
+    pub fn has_capacity(&self, now: Timestamp) -> bool {
         let protected = self.entries.values().filter(|entry| entry.is_protected(now));
         let sizes = protected.map(|entry| entry.byte_count);
         sizes.clone().count() < MIN_CACHED_STATE_COUNT
@@ -118,9 +118,10 @@ mod tests {
         };
         let mut cache = StateCache::default();
         (0..2).for_each(|epoch| cache.insert_entry(create_entry(epoch, Timestamp::ZERO)));
-        for (now, has_room) in [(3 * MIN_RESIDENCE_TIME, false), (4 * MIN_RESIDENCE_TIME, true)] {
+        for (now, has_capacity) in [(3 * MIN_RESIDENCE_TIME, false), (4 * MIN_RESIDENCE_TIME, true)]
+        {
             assert!((0..2).all(|epoch| cache.get_anchor(get_checkpoint(epoch), now).is_some()));
-            assert_eq!(cache.has_room(now), has_room);
+            assert_eq!(cache.has_capacity(now), has_capacity);
         }
         cache.insert_entry(create_entry(2, 4 * MIN_RESIDENCE_TIME));
         assert_eq!(cache.count_bytes(), 4 * MAX_CACHED_STATE_BYTES);
@@ -137,14 +138,14 @@ mod tests {
             (MAX_CACHED_STATE_BYTES / genesis.state.estimate_unshared_bytes(None)) as u64;
         let mut cache = StateCache::default();
         (0..capacity).for_each(|epoch| cache.insert(create_anchor(epoch), Timestamp::ZERO));
-        assert!(!cache.has_room(DOWNLOAD_END_TIME / 2));
-        assert!(cache.has_room(DOWNLOAD_END_TIME));
+        assert!(!cache.has_capacity(DOWNLOAD_END_TIME / 2));
+        assert!(cache.has_capacity(DOWNLOAD_END_TIME));
         let now = MIN_RESIDENCE_TIME - DOWNLOAD_END_TIME / 2;
         (0..capacity).for_each(|epoch| _ = cache.get_anchor(create_anchor(epoch).checkpoint, now));
-        assert!(!cache.has_room(now));
+        assert!(!cache.has_capacity(now));
 
         let now = MIN_RESIDENCE_TIME;
-        assert!(cache.has_room(now));
+        assert!(cache.has_capacity(now));
         assert!(cache.get_anchor(create_anchor(0).checkpoint, now).is_some());
         cache.insert(create_anchor(capacity), now);
         assert!(cache.count_bytes() <= MAX_CACHED_STATE_BYTES);

@@ -32,11 +32,11 @@ impl CubicFlow {
     }
 
     pub fn poll_segment(&mut self, now: Timestamp) -> Option<u64> {
-        let has_room = ((self.next_number - self.unresolved_number) as f64) < self.window;
-        let has_room = has_room || now >= self.sent_at + RETRANSMISSION_TIMEOUT;
-        self.sent_at = if has_room { now } else { self.sent_at };
-        self.next_number += u64::from(has_room);
-        has_room.then(|| self.next_number - 1)
+        let has_capacity = ((self.next_number - self.unresolved_number) as f64) < self.window;
+        let has_capacity = has_capacity || now >= self.sent_at + RETRANSMISSION_TIMEOUT;
+        self.sent_at = if has_capacity { now } else { self.sent_at };
+        self.next_number += u64::from(has_capacity);
+        has_capacity.then(|| self.next_number - 1)
     }
 
     pub fn handle_acknowledgement(&mut self, number: u64, now: Timestamp) {

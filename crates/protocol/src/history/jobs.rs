@@ -281,7 +281,7 @@ impl JobContext {
     ) -> Result<Vec<SignedBeaconBlock>, HistoryError> {
         let max_count = max_count.clamp(1, SLOTS_PER_CHUNK) as usize;
         let mut byte_count = 0;
-        let mut has_room = |block: &SignedBeaconBlock| {
+        let mut has_capacity = |block: &SignedBeaconBlock| {
             byte_count += block.ssz_bytes_len() + size_of::<u32>();
             byte_count <= MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
         };
@@ -291,7 +291,7 @@ impl JobContext {
         {
             let blocks = roots.iter().map_while(|(_, root)| self.chain.read_block(*root).ok()?);
             let blocks = blocks.map(Arc::unwrap_or_clone);
-            let blocks: Vec<_> = blocks.take_while(&mut has_room).collect();
+            let blocks: Vec<_> = blocks.take_while(&mut has_capacity).collect();
             if !blocks.is_empty() || roots.is_empty() {
                 return Ok(blocks);
             }
@@ -301,7 +301,7 @@ impl JobContext {
             .get_blocks(start_slot)?
             .into_iter()
             .take(max_count)
-            .take_while(has_room)
+            .take_while(has_capacity)
             .collect())
     }
 }

@@ -130,7 +130,7 @@ impl ServedStates {
         self.queue.retain(|_, queued| now < queued.request_time + REPLAY_REQUEST_TIMEOUT);
         let is_idle = self.replay.is_none() && self.next_replay_time <= now;
         if let Some(finalized) = self.finalized.as_ref().filter(|_| is_idle)
-            && self.cache.has_room(now)
+            && self.cache.has_capacity(now)
             && let Some(&epoch) = self.queue.keys().min_by_key(|it| **it <= self.last_replay_epoch)
             && let Some(QueuedReplay { checkpoint, base_epoch, .. }) = self.queue.remove(&epoch)
         {
