@@ -86,7 +86,7 @@ pub const MAX_CONGESTION_WINDOW_BYTES: usize = 12 * MIB;
 pub const MAX_FRAME_STREAMS: u32 = 64;
 /// This node opens no more, whatever the peer allows.
 pub const MAX_UNACKNOWLEDGED_FRAME_STREAMS: usize = 4 * MAX_FRAME_STREAMS as usize;
-/// Both channels' requests, and slack for the streams whose end the peer has not announced yet.
+/// Both channels' requests, and timeout extension for the streams whose end the peer has not announced yet.
 pub const MAX_REQUEST_STREAMS: u32 = 3 * MAX_OUTBOUND_REQUESTS_PER_PEER as u32;
 /// Received parts of frames and requests. Beyond the total, the peer with the most is disconnected.
 pub const MAX_INCOMPLETE_BYTES_PER_PEER: usize = 16 * MIB;

@@ -216,19 +216,19 @@ impl Connection {
         }
     }
 
-    pub fn get_acknowledgement_slack(&self, uplink: &Uplink) -> Duration {
-        self.path.get_acknowledgement_slack(uplink, self.quic.min_rtt())
+    pub fn get_acknowledgement_extension(&self, uplink: &Uplink) -> Duration {
+        self.path.get_acknowledgement_extension(uplink, self.quic.min_rtt())
     }
 
     /// Returns when to look for lost packets. A peer acknowledges deferrable ones up to `max_deferral` late.
     pub fn get_loss_deadline(
         &mut self,
         max_deferral: Duration,
-        slack: Duration,
+        timeout_extension: Duration,
     ) -> Option<Instant> {
-        let timeout = self.quic.poll_timeout().map(|time| time + slack);
-        let repeat_time = self.get_repeat_time(max_deferral).map(|time| time + slack);
-        match self.path.get_probe_deadline(slack) {
+        let timeout = self.quic.poll_timeout().map(|time| time + timeout_extension);
+        let repeat_time = self.get_repeat_time(max_deferral).map(|time| time + timeout_extension);
+        match self.path.get_probe_deadline(timeout_extension) {
             None if self.is_admitted => timeout.map(|time| time + max_deferral),
             deadline => deadline.into_iter().chain(timeout).chain(repeat_time).min(),
         }
@@ -247,17 +247,21 @@ impl Connection {
     }
 
     pub fn detect_losses(&mut self, uplink: &mut Uplink, max_deferral: Duration, now: Instant) {
-        let slack = self.get_acknowledgement_slack(uplink);
-        if self.get_loss_deadline(max_deferral, slack).is_none_or(|deadline| deadline > now) {
+        let timeout_extension = self.get_acknowledgement_extension(uplink);
+        if self
+            .get_loss_deadline(max_deferral, timeout_extension)
+            .is_none_or(|deadline| deadline > now)
+        {
             return;
         }
         // quinn would wait for a reordered packet by a round trip that deferred packets have inflated.
-        let is_repeat_due = self.get_repeat_time(max_deferral).is_some_and(|it| it + slack <= now);
+        let is_repeat_due =
+            self.get_repeat_time(max_deferral).is_some_and(|it| it + timeout_extension <= now);
         let loss_time = self.quic.poll_timeout().filter(|_| is_repeat_due || self.path.has_gap());
         self.active_at = now;
         self.quic.handle_timeout(loss_time.map_or(now, |time| time.max(now)));
         self.process_feedback(uplink, now);
-        if self.path.get_probe_deadline(slack).is_some_and(|deadline| deadline <= now) {
+        if self.path.get_probe_deadline(timeout_extension).is_some_and(|deadline| deadline <= now) {
             metrics::counter!("cassowary_network_loss_probes_total").increment(1);
             let ping_count = self.path.start_probe(now);
             self.send_pings(ping_count, now);

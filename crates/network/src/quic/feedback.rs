@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use super::controller::{FeedbackController, get_controller};
 use super::delay::DelayMeter;
-use super::uplink::{SLACK_FACTOR, Uplink};
+use super::uplink::{TIMEOUT_EXTENSION_FACTOR, Uplink};
 use super::window::Window;
 use crate::limits::*;
 
@@ -14,8 +14,8 @@ use crate::limits::*;
 /// is repeated. quinn's own timer allows for deferred packets, so it only follows these.
 const PROBE_DELAYS: [Duration; 3] =
     [Duration::from_millis(20), Duration::from_millis(10), Duration::from_millis(40)];
-/// The slack that the delays of other peers can add for a peer that acknowledges at once.
-const MAX_SHARED_SLACK: Duration = Duration::from_millis(200);
+/// The timeout extension that the delays of other peers can add for a peer that acknowledges at once.
+const MAX_SHARED_TIMEOUT_EXTENSION: Duration = Duration::from_millis(200);
 const MIN_SILENCE: Duration = Duration::from_millis(200);
 
 /// A smaller decrease of the least round trip is noise.
@@ -117,17 +117,24 @@ impl Path {
 
     /// Returns the further wait for this peer's acknowledgements. Its own delays limit that, since any
     /// peer that causes most of the samples sets the mean in `uplink`.
-    pub fn get_acknowledgement_slack(&self, uplink: &Uplink, min_round_trip: Duration) -> Duration {
-        let own_slack = self.round_trip.saturating_sub(min_round_trip) * SLACK_FACTOR;
-        uplink.get_acknowledgement_slack().min(MAX_SHARED_SLACK + own_slack)
+    pub fn get_acknowledgement_extension(
+        &self,
+        uplink: &Uplink,
+        min_round_trip: Duration,
+    ) -> Duration {
+        let own_timeout_extension =
+            self.round_trip.saturating_sub(min_round_trip) * TIMEOUT_EXTENSION_FACTOR;
+        uplink
+            .get_acknowledgement_extension()
+            .min(MAX_SHARED_TIMEOUT_EXTENSION + own_timeout_extension)
     }
 
-    /// Returns when the acknowledgement of an urgent packet is overdue by `slack`.
-    pub fn get_probe_deadline(&self, slack: Duration) -> Option<Instant> {
+    /// Returns when the acknowledgement of an urgent packet is overdue by `timeout extension`.
+    pub fn get_probe_deadline(&self, timeout_extension: Duration) -> Option<Instant> {
         let sent_at = self.batches.front()?.sent_at.max(self.probed_at);
         Some(
             self.acknowledged_at.max(sent_at + self.round_trip)
-                + slack
+                + timeout_extension
                 + *PROBE_DELAYS.get(self.probe_count)?,
         )
     }

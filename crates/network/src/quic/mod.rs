@@ -152,10 +152,10 @@ impl Transport {
     /// Updates the connection's timer and its entries in the scheduler.
     fn refresh_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let slack = connection.get_acknowledgement_slack(&self.uplink);
+        let timeout_extension = connection.get_acknowledgement_extension(&self.uplink);
         let deadlines = [
             self.scheduler.schedule_connection(connection, self.now),
-            connection.get_loss_deadline(self.config.max_deferral, slack),
+            connection.get_loss_deadline(self.config.max_deferral, timeout_extension),
             connection.requests.get_deadline(),
             connection.get_request_read_deadline(),
             connection.get_expiry(self.config.timeout).map(|(time, _)| time),
@@ -478,7 +478,9 @@ impl Transport {
             excess_delay,
             host_delay: connection.path.host_delay.min(excess_delay),
             overdue_duration: self.now
-                - (sent_at + min_round_trip + connection.get_acknowledgement_slack(&self.uplink)),
+                - (sent_at
+                    + min_round_trip
+                    + connection.get_acknowledgement_extension(&self.uplink)),
         })
     }
 

@@ -129,12 +129,12 @@ impl Round {
         }
     }
 
-    pub fn is_settled(&self, slack: Duration, now: Instant) -> bool {
+    pub fn is_settled(&self, timeout_extension: Duration, now: Instant) -> bool {
         let is_resolved = |silent_bytes: u64| {
             (self.acknowledged_bytes + self.lost_bytes + silent_bytes) * 100 >= self.data_bytes * 97
         };
         (now >= self.settles_at && (is_resolved(0) || is_resolved(self.count_silent_bytes())))
-            || now >= self.ends_at + MAX_FEEDBACK_DELAY + slack
+            || now >= self.ends_at + MAX_FEEDBACK_DELAY + timeout_extension
     }
 
     /// Returns the bytes for peers that have acknowledged nothing, if the last sample shows no queue. The uplink has

@@ -291,13 +291,13 @@ impl Sender {
         Written { byte_count, record_count, urgency }
     }
 
-    /// Exceeds `limit` by up to `slack` if that completes the frame, since a part is of no use.
+    /// Exceeds `limit` by up to `timeout extension` if that completes the frame, since a part is of no use.
     fn write_frame(
         &mut self,
         quic: &mut Connection,
         queue: Queue,
         limit: usize,
-        slack: usize,
+        timeout_extension: usize,
     ) -> Option<usize> {
         let mut frame = self.queues[queue as usize].frames.pop_front()?;
         let length = frame.count_bytes();
@@ -306,7 +306,8 @@ impl Sender {
             *self.stream_bytes.entry(frame.stream?).or_default() += length + RECORD_OVERHEAD_BYTES;
             self.renew_spare_stream(quic);
         }
-        let (stream, limit) = (frame.stream?, if length <= limit + slack { length } else { limit });
+        let (stream, limit) =
+            (frame.stream?, if length <= limit + timeout_extension { length } else { limit });
         quic.send_stream(stream).set_priority(-(queue as i32)).ok();
         let byte_count = frame.write(quic, stream, limit)?;
         let records = &mut self.queues[queue as usize];

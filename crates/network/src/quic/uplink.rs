@@ -40,9 +40,9 @@ const BOUND_TOLERANCE: f64 = 1.1;
 const MAX_SHARED_QUEUE_LOSS: f64 = 0.7;
 /// A round that uses this share of the rate had enough data.
 const SATURATION: f64 = 0.6;
-/// The acknowledgement slack is this multiple of the peers' delay.
-pub const SLACK_FACTOR: u32 = 6;
-const MAX_ACKNOWLEDGEMENT_SLACK: Duration = Duration::from_secs(3);
+/// The acknowledgement timeout extension is this multiple of the peers' delay.
+pub const TIMEOUT_EXTENSION_FACTOR: u32 = 6;
+const MAX_ACKNOWLEDGEMENT_EXTENSION: Duration = Duration::from_secs(3);
 const MIN_PEER_DELAY_CAP: Duration = Duration::from_millis(30);
 /// After this time without a busy round, a rate that was lowered to drain a queue is restored.
 const IDLE_DURATION: Duration = Duration::from_secs(3);
@@ -148,8 +148,8 @@ impl Uplink {
     }
 
     /// Returns the further wait for any acknowledgement. Without it, overloaded hosts would probe each other.
-    pub fn get_acknowledgement_slack(&self) -> Duration {
-        MAX_ACKNOWLEDGEMENT_SLACK.min(self.peer_delay * SLACK_FACTOR)
+    pub fn get_acknowledgement_extension(&self) -> Duration {
+        MAX_ACKNOWLEDGEMENT_EXTENSION.min(self.peer_delay * TIMEOUT_EXTENSION_FACTOR)
     }
 
     /// Reports that a connection's least round trip has fallen. It included a queue, and may still.
@@ -196,8 +196,10 @@ impl Uplink {
 
     /// Evaluates the rounds whose acknowledgements have arrived.
     pub fn update_rate(&mut self, connection_count: usize, now: Instant) {
-        let slack = self.get_acknowledgement_slack();
-        while let Some(round) = self.rounds.pop_front_if(|round| round.is_settled(slack, now)) {
+        let timeout_extension = self.get_acknowledgement_extension();
+        while let Some(round) =
+            self.rounds.pop_front_if(|round| round.is_settled(timeout_extension, now))
+        {
             self.was_drained |= round.get_min_delay().is_some_and(|it| it <= self.get_burst());
             // A slow link drops all but a few packets of a burst, which are too few to time.
             let mean_bound = || round.is_loss_widespread().then(|| round.get_delivered_rate());

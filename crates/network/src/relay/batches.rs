@@ -199,7 +199,8 @@ impl Relay {
     fn deliver_batch(&mut self, class: Class, now: Timestamp) {
         // Under overload, messages arrive further apart, and each would be a batch of its own.
         let is_stretched = class != Class::Immediate && !self.can_rate_peers();
-        let interval = class.get_delay(&self.config) + self.slack / 8 * u32::from(is_stretched);
+        let interval =
+            class.get_delay(&self.config) + self.timeout_extension / 8 * u32::from(is_stretched);
         let batch = &mut self.batches[class as usize];
         if batch.deliver_at.take().is_some() {
             self.counters.deliveries[class as usize].increment(1);

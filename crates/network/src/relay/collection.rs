@@ -271,12 +271,13 @@ impl Relay {
         let (receiver, slot_duration) = (self.collection.parent, self.config.slot_duration);
         let window = slot_duration
             / if topic == Topic::PtcVote { PTC_WINDOWS_PER_SLOT } else { SYNC_WINDOWS_PER_SLOT };
-        // A third of the route's delay is slack, so that the node next to a fault times out first.
+        // A third of the route's delay is timeout extension, so that the node next to a fault times out first.
         let margin_factor = if topic == Topic::PtcVote { 1 } else { SYNC_MARGIN_FACTOR };
         let timeout = Duration::from_millis(3 * u64::from(self.collection.route.delay_ms))
             + slot_duration / TIMEOUT_MARGINS_PER_SLOT;
-        let timeout = (timeout * margin_factor + self.slack) * u32::from(receiver.is_some());
-        let due_at = now + window + self.slack / 4 + timeout;
+        let timeout =
+            (timeout * margin_factor + self.timeout_extension) * u32::from(receiver.is_some());
+        let due_at = now + window + self.timeout_extension / 4 + timeout;
         let Some(round) = self.collection.open_round(subject, now).filter(|it| !it.has_overlap)
         else {
             return self.flood_message(topic, body, now);

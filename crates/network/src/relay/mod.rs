@@ -10,8 +10,8 @@ mod counters;
 mod muting;
 mod peers;
 mod repair;
-mod slack;
 mod stripes;
+mod timeout_extension;
 mod wire;
 mod withdrawal;
 
@@ -119,9 +119,9 @@ pub struct Relay {
     transfers: Transfers,
     forest: Forest,
     repair: Repair,
-    slack: Duration,
-    /// The slack of stripes, which leaves out the queues of the peers' links.
-    shard_slack: Duration,
+    timeout_extension: Duration,
+    /// The timeout extension of stripes, which leaves out the queues of the peers' links.
+    shard_timeout_extension: Duration,
     /// Until then, new inbound peers start muted.
     flood_ends_at: Timestamp,
     next_heartbeat_at: Timestamp,
@@ -151,8 +151,8 @@ impl Relay {
             transfers: Transfers::default(),
             forest: Forest::new(),
             repair: Repair::default(),
-            slack: Duration::ZERO,
-            shard_slack: Duration::ZERO,
+            timeout_extension: Duration::ZERO,
+            shard_timeout_extension: Duration::ZERO,
             flood_ends_at: now,
             // The core's tick starts now too, so both share their wake-ups.
             next_heartbeat_at: now,
@@ -193,7 +193,8 @@ impl Relay {
         }
         if self.is_selection_due && now >= self.next_selection_at {
             self.is_selection_due = false;
-            self.next_selection_at = now + self.get_heartbeat_interval() / 8 + self.slack;
+            self.next_selection_at =
+                now + self.get_heartbeat_interval() / 8 + self.timeout_extension;
             self.select_collector(now);
             self.select_providers(now);
             self.retry_unpublished(now);

@@ -57,7 +57,7 @@ impl Relay {
         let queue = &mut self.repair.unannounced[class as usize];
         if queue.len() < MAX_CACHED_MESSAGES {
             let previous_time = queue.back().map_or(now, |(time, _)| *time);
-            queue.push_back((previous_time.max(now + delay + self.slack), id));
+            queue.push_back((previous_time.max(now + delay + self.timeout_extension), id));
         }
     }
 
@@ -139,7 +139,7 @@ impl Relay {
         mut ids: Vec<ContentId>,
         now: Timestamp,
     ) {
-        let retry_at = now + self.get_heartbeat_interval() + self.slack;
+        let retry_at = now + self.get_heartbeat_interval() + self.timeout_extension;
         let Repair { pulls, pull_counts, .. } = &mut self.repair;
         let pull_count = pull_counts.entry(index).or_default();
         ids.retain(|id| {
@@ -167,7 +167,7 @@ impl Relay {
 
     /// Asks the next announcer for each message that the last one did not send.
     pub(super) fn retry_pulls(&mut self, now: Timestamp) {
-        let retry_at = now + self.get_heartbeat_interval() + self.slack;
+        let retry_at = now + self.get_heartbeat_interval() + self.timeout_extension;
         let Repair { pulls, pull_counts, .. } = &mut self.repair;
         let mut requests: BTreeMap<PeerIndex, Vec<ContentId>> = BTreeMap::new();
         pull_counts.clear();

@@ -92,7 +92,7 @@ fn timeout_grows_only_while_most_peers_answer_late() {
         fixture.relay.publish_message(Topic::PtcVote, create_vote(0..2), fixture.now);
         let mut votes = fixture.collect_votes(Verdict::Accept, PEERS[0]);
         assert_eq!(votes.contains(&create_flood(0..2)), is_flooded);
-        // The slack has a limit, so the vote is flooded within the slot in any case.
+        // The timeout extension has a limit, so the vote is flooded within the slot in any case.
         votes.extend((0..4).flat_map(|_| fixture.collect_votes(Verdict::Accept, PEERS[0])));
         assert!(votes.contains(&create_flood(0..2)));
     }

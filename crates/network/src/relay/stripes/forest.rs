@@ -210,7 +210,7 @@ impl Relay {
     }
 
     pub(super) fn penalize_peer(&mut self, index: PeerIndex) {
-        if self.shard_slack < self.get_heartbeat_interval()
+        if self.shard_timeout_extension < self.get_heartbeat_interval()
             && let Some(peer) = self.peers.get_mut(&index)
         {
             peer.penalty = (peer.penalty + FAILURE_PENALTY).min(MAX_PENALTY);
@@ -246,7 +246,7 @@ impl Relay {
         }
         let round_interval = (self.config.slot_duration / ROUNDS_PER_SLOT).max(MIN_ROUND_INTERVAL);
         (forest.is_round_due, forest.next_round_at) =
-            (false, now + round_interval + self.slack / 2);
+            (false, now + round_interval + self.timeout_extension / 2);
         forest.sequence += 1;
         let (sequence, has_budget) = (forest.sequence, forest.frame_budget > 0);
         let round =
@@ -273,9 +273,9 @@ impl Relay {
             }
         }
         if needs_broadcast {
-            self.forest
-                .broadcast_at
-                .get_or_insert(now + round_interval * ROUNDS_PER_BROADCAST + self.slack);
+            self.forest.broadcast_at.get_or_insert(
+                now + round_interval * ROUNDS_PER_BROADCAST + self.timeout_extension,
+            );
         }
     }
 

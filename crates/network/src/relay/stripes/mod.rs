@@ -221,8 +221,9 @@ impl Relay {
     /// that is behind cannot verify that, and needs its downlink for the earlier payloads.
     fn cancel_unusable_push(&mut self, sender: PeerIndex, id: ContentId, now: Timestamp) {
         let mut frames = self.transfers.early_frames.values().flatten();
-        if frames.any(|it| it.id == id && it.received_at + MIN_HEADER_TIMEOUT + self.slack <= now)
-            && self.transfers.cancelled_pushes.insert(sender, id) != Some(id)
+        if frames.any(|it| {
+            it.id == id && it.received_at + MIN_HEADER_TIMEOUT + self.timeout_extension <= now
+        }) && self.transfers.cancelled_pushes.insert(sender, id) != Some(id)
         {
             self.send_frame(sender, &Frame::CancelShards { id, shards: ShardSet::new() });
         }
@@ -247,7 +248,7 @@ impl Relay {
         let transfer = self.transfers.entries.get_mut(&id)?;
         let holders = self.messages.get(id).into_iter().flat_map(|message| message.iter_holders());
         holders.for_each(|index| transfer.mark_header_held(index));
-        transfer.set_slack(self.shard_slack);
+        transfer.set_timeout_extension(self.shard_timeout_extension);
         let output = update(transfer);
         transfer.run_step(now, || list_nearest_subscribers(&self.peers), &mut self.random);
         for (index, frame) in std::mem::take(&mut transfer.windowed_outbox) {

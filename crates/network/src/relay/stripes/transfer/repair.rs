@@ -69,7 +69,7 @@ pub struct Progress {
     /// The usual time between two shards of a stripe.
     row_time: Duration,
     timeout: Duration,
-    slack: Duration,
+    timeout_extension: Duration,
     /// The time that a parent gets for its repair.
     repair_duration: Duration,
     header_at: Timestamp,
@@ -120,7 +120,7 @@ impl Progress {
             stripes,
             row_time,
             timeout,
-            slack: Duration::ZERO,
+            timeout_extension: Duration::ZERO,
             repair_duration: (compute_upload_time(layout.get_byte_count())
                 .saturating_sub(MIN_TIMEOUT)
                 * 4)
@@ -168,14 +168,15 @@ impl Transfer {
         self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
     }
 
-    pub fn set_slack(&mut self, slack: Duration) {
-        self.progress.slack = slack;
+    pub fn set_timeout_extension(&mut self, timeout_extension: Duration) {
+        self.progress.timeout_extension = timeout_extension;
     }
 
     fn get_timeout(&self) -> Duration {
         let exponent = self.progress.duplicate_count * DOUBLINGS_PER_COPY
             / self.frames.len().max(STRIPE_COUNT);
-        self.progress.timeout * (1 << exponent.min(MAX_TIMEOUT_EXPONENT)) + self.progress.slack
+        self.progress.timeout * (1 << exponent.min(MAX_TIMEOUT_EXPONENT))
+            + self.progress.timeout_extension
     }
 
     /// Counts a further copy of the shard `index`, if it is due to a repair.
