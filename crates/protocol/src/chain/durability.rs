@@ -86,9 +86,9 @@ impl Chain {
     }
 
     /// Lists the payloads that a read has found damaged as missing.
-    pub(super) fn refresh_withdrawn_payloads(&self) {
+    pub(super) fn refresh_invalidated_payloads(&self) {
         self.store
-            .take_withdrawn_payloads()
+            .take_invalidated_payloads()
             .into_iter()
             .for_each(|it| self.tree.refresh_payload(it));
     }
@@ -130,7 +130,7 @@ impl Chain {
         // A state that cannot be rebuilt must be found before a record finalizes it.
         let anchor = self.load_anchor(checkpoint)?;
         if self.store.find_base_slot(checkpoint.root).is_none() {
-            // Every earlier state file was withdrawn as damaged.
+            // Every earlier state file was invalidated as damaged.
             self.store.add_state(checkpoint.root, &anchor.state)?;
         }
         self.store.begin_finality(checkpoint)

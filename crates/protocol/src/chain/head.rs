@@ -142,7 +142,7 @@ impl Chain {
         {
             self.store.begin_state(head.root, self.snapshot.head_state.clone())?;
         }
-        self.refresh_withdrawn_payloads();
+        self.refresh_invalidated_payloads();
         self.begin_summary_if_due(0)?;
         metrics::gauge!("cassowary_chain_held_blocks").set(self.tree.get_block_count() as f64);
         self.store.begin_reclaim();
@@ -167,7 +167,7 @@ impl Chain {
             && self.get_checkpoint(candidate.root, finalized.epoch) == Some(finalized)
     }
 
-    /// Fork choice cannot forget a payload that a read has withdrawn as damaged; the next start does.
+    /// Fork choice cannot forget a payload that a read has invalidated as damaged; the next start does.
     fn check_head_payload(&self, head: Head) -> Result<(), StorageError> {
         if head.payload_status == PayloadStatus::Full && !self.store.has_payload(head.root) {
             return Err(StorageError::Damaged(format!("the payload of the head {}", head.root)));

@@ -62,7 +62,7 @@ impl Chain {
                     // The failure may have left the block half inserted, so `chain` is discarded.
                     Err(StorageError::Damaged(cause)) => {
                         tracing::warn!(%root, cause, "dropping a stored block; its descendants wait for it");
-                        store.withdraw_block(root);
+                        store.invalidate_block(root);
                         continue 'attempts;
                     }
                     result => replayed_count += usize::from(result?),

@@ -36,7 +36,7 @@ impl Chain {
             return Ok(());
         }
         self.apply_job_results()?;
-        self.refresh_withdrawn_payloads();
+        self.refresh_invalidated_payloads();
         // Fork choice and the store agree only if no finality is waiting for the next head update.
         if self.fork_choice.get_finalized() != finalized
             || self.fork_choice.get_restart_checkpoint().is_some()

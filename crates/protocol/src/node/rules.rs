@@ -232,7 +232,7 @@ pub(super) fn discard_blocks_of_other_rules(config: &NetworkConfig, store: &Chai
         let is_first_of_period = parent.is_none_or(|it| get_period(it.0) < get_period(slot));
         if is_first_of_period && store.has_block(root) && has_other_rules(root) {
             tracing::warn!(slot, %root, "dropping a branch that does not follow upgrades.toml");
-            store.withdraw_block(root);
+            store.invalidate_block(root);
         }
     }
 }

@@ -164,7 +164,7 @@ impl ChainStore {
         self.get_table().iter_keys(Column::State, slots)
     }
 
-    /// Reads the stored post-state of the block `root`. A damaged state is withdrawn.
+    /// Reads the stored post-state of the block `root`. A damaged state is invalidated.
     pub fn read_state(&self, root: Root) -> Result<BeaconState, StorageError> {
         let name = get_state_file_name(root);
         if !self.has_state(root) {
@@ -183,7 +183,7 @@ impl ChainStore {
             })
         });
         if let Err(StorageError::Damaged(_)) = result {
-            self.withdraw_entry(Column::State, root);
+            self.invalidate_entry(Column::State, root);
         }
         result
     }

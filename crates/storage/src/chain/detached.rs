@@ -78,7 +78,7 @@ impl ChainStore {
     }
 
     /// Drops the unfinalized block `root`, which is damaged, and detaches its descendants.
-    pub fn withdraw_block(&self, root: Root) {
+    pub fn invalidate_block(&self, root: Root) {
         if let Some(key) = self.0.blocks.find_key(Column::Block, root) {
             self.detach_branches(self.0.blocks.get_children(key));
             self.0.blocks.remove_block(key);

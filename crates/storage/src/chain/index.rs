@@ -41,7 +41,7 @@ pub struct Index {
     /// Every stored block before this slot is finalized, and no other.
     pub first_unfinalized_slot: Slot,
     /// Blocks whose damaged payload was dropped since the writer last asked.
-    pub withdrawn_payloads: BTreeSet<Root>,
+    pub invalidated_payloads: BTreeSet<Root>,
     pub damaged_blocks: BTreeSet<Root>,
     /// The oldest block whose read has failed since the last `reload_summary`.
     pub first_damaged_location: Option<Location>,

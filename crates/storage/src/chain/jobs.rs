@@ -246,7 +246,7 @@ impl ChainStore {
         }
     }
 
-    /// Reads the payload of `root` in a job, which withdraws it if it is damaged, and prepares the files for the
+    /// Reads the payload of `root` in a job, which invalidates it if it is damaged, and prepares the files for the
     /// next payloads. Does nothing while the summary queue is busy.
     pub fn begin_payload_check(&self, root: Root) {
         if self.is_summary_queue_busy() {

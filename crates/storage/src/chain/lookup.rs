@@ -62,8 +62,8 @@ mod tests {
     fn lookups_visit_only_their_results_also_after_removals() {
         let store = create_store();
         let last_slot = 2 * BLOCK_COUNT - 1000;
-        store.withdraw_block(create_root(102, 1));
-        store.withdraw_block(create_root(last_slot + 2, 0));
+        store.invalidate_block(create_root(102, 1));
+        store.invalidate_block(create_root(last_slot + 2, 0));
         for slot in 3..=2 * BLOCK_COUNT {
             let has_block = slot % 2 == 0 && slot <= last_slot;
             let has_fork = slot % 100 == 2 && slot != 102 && slot <= last_slot + 2;

@@ -331,7 +331,7 @@ impl ChainStore {
     }
 
     /// Returns whether `column` had the block `root`.
-    fn withdraw_entry(&self, column: Column, root: Root) -> bool {
+    fn invalidate_entry(&self, column: Column, root: Root) -> bool {
         let key = self.0.blocks.find_key(column, root);
         key.inspect(|key| self.get_table().remove(column, *key)).is_some()
     }

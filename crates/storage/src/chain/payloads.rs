@@ -79,15 +79,15 @@ impl ChainStore {
             result => result,
         };
         if matches!(result, Ok(None) | Err(StorageError::Damaged(_)))
-            && self.withdraw_entry(Column::Payload, root)
+            && self.invalidate_entry(Column::Payload, root)
         {
-            self.0.index.write().withdrawn_payloads.insert(root);
+            self.0.index.write().invalidated_payloads.insert(root);
         }
         result
     }
 
     /// Returns the SSZ encoding of the `SignedExecutionPayloadEnvelope` of the block `root`. A
-    /// finalized block that stayed empty may have one too. A damaged payload is withdrawn, so that
+    /// finalized block that stayed empty may have one too. A damaged payload is invalidated, so that
     /// the node fetches it again.
     pub fn read_payload_bytes(&self, root: Root) -> Result<Option<Vec<u8>>, StorageError> {
         self.read_payload_with(root, PayloadStore::read)
@@ -105,8 +105,8 @@ impl ChainStore {
         self.read_payload_bytes(root)?.map(|bytes| decode_stored(&bytes, root)).transpose()
     }
 
-    /// Returns the blocks whose payload a read has withdrawn since the last call.
-    pub fn take_withdrawn_payloads(&self) -> BTreeSet<Root> {
-        std::mem::take(&mut self.0.index.write().withdrawn_payloads)
+    /// Returns the blocks whose payload a read has invalidated since the last call.
+    pub fn take_invalidated_payloads(&self) -> BTreeSet<Root> {
+        std::mem::take(&mut self.0.index.write().invalidated_payloads)
     }
 }

@@ -49,7 +49,7 @@ pub struct ChainSummary {
     pub bytes: Vec<u8>,
     /// Includes the blocks that were stored after the summary, parents before their children.
     pub later_blocks: Vec<BlockKey>,
-    /// Includes the blocks whose payload became durable or was withdrawn after the summary.
+    /// Includes the blocks whose payload became durable or was invalidated after the summary.
     pub later_payloads: Vec<Root>,
     /// As in `SummaryDraft`.
     pub(super) first_detached_segment: Option<u64>,

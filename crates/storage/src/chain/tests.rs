@@ -196,7 +196,7 @@ fn damaged_records_are_never_returned() {
     flip_bit(&disk, blocks[3].block.signature.0.as_slice());
     assert!(matches!(store.read_payload_bytes(blocks[1].root), Err(StorageError::Damaged(_))));
     assert!(matches!(store.read_block_bytes(blocks[3].root), Err(StorageError::Damaged(_))));
-    assert_eq!(store.take_withdrawn_payloads(), [blocks[1].root].into());
+    assert_eq!(store.take_invalidated_payloads(), [blocks[1].root].into());
 
     let store = open(&disk, &builder);
     let expected_roots: Vec<Root> = blocks[..3].iter().map(|built| built.root).collect();

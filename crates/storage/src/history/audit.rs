@@ -26,7 +26,7 @@ pub struct AuditReport {
     pub period_count: u64,
     pub payload_count: u64,
     /// Items, manifests and anchor copies that were damaged, missing or invalid. The items are
-    /// withdrawn, so the node fetches them again.
+    /// invalidated, so the node fetches them again.
     pub failed_count: u64,
     /// Items that the stored anchor cannot check until backfill has delivered others.
     pub unchecked_count: u64,
@@ -54,7 +54,7 @@ pub(super) fn open_offline(
     Ok((store, restore_anchor(&*disk, metadata, data)?))
 }
 
-/// Passes every stored item through its verifier, and withdraws those that fail.
+/// Passes every stored item through its verifier, and invalidates those that fail.
 pub fn audit_history(disk: Arc<dyn Disk>) -> Result<AuditReport, StorageError> {
     audit_history_with_progress(disk, |_, _| {})
 }
@@ -103,7 +103,7 @@ pub fn audit_history_with_progress(
         chunk_count,
         period_count,
         payload_count,
-        failed_count: reader.0.withdrawn_count.load(Ordering::Relaxed) + store.damaged_copy_count,
+        failed_count: reader.0.invalidated_count.load(Ordering::Relaxed) + store.damaged_copy_count,
         unchecked_count: counts.iter().map(|(_, unchecked_count)| unchecked_count).sum(),
     })
 }
@@ -120,7 +120,7 @@ fn check_items<Item: Send>(
     counts.try_reduce(|| (0, 0), |left, right| Ok((left.0 + right.0, left.1 + right.1)))
 }
 
-/// Each check returns whether the anchor could check the item, or an error if it was withdrawn.
+/// Each check returns whether the anchor could check the item, or an error if it was invalidated.
 struct Auditor<'a> {
     anchor: HistoryAnchor,
     snapshot: &'a Snapshot<'a>,
@@ -135,7 +135,7 @@ impl Auditor<'_> {
         match result {
             Ok(_) => Ok(true),
             Err(VerifyError::StaleRequest) => Ok(false),
-            Err(VerifyError::Invalid(_)) => Err(self.snapshot.shared.withdraw(item)),
+            Err(VerifyError::Invalid(_)) => Err(self.snapshot.shared.invalidate(item)),
         }
     }
 
@@ -147,8 +147,8 @@ impl Auditor<'_> {
             && snapshot.coverage.get_branch(request.index).is_some()
         {
             // It is of another chain.
-            snapshot.withdraw_item(part, part.blocks);
-            return Err(snapshot.withdraw_item(part, part.records));
+            snapshot.invalidate_item(part, part.blocks);
+            return Err(snapshot.invalidate_item(part, part.records));
         }
         let blocks_result = self.check_blocks(part);
         snapshot.restore_records(part).and(blocks_result).map(|()| part.is_linked)
@@ -163,7 +163,7 @@ impl Auditor<'_> {
             *chunk.get_summary() == part.summary
                 && chunk.get_row_table().as_ssz_bytes() == row_table
         });
-        is_valid.then_some(()).ok_or_else(|| self.snapshot.withdraw_item(part, part.blocks))
+        is_valid.then_some(()).ok_or_else(|| self.snapshot.invalidate_item(part, part.blocks))
     }
 
     fn check_period(

@@ -53,7 +53,7 @@ impl HistoryCoverage {
         Self { options, ..Self::default() }
     }
 
-    /// Increases with each commit, and each withdrawal of damaged data.
+    /// Increases with each commit, and each invalidation of damaged data.
     pub fn get_version(&self) -> u64 {
         self.version
     }
@@ -377,7 +377,7 @@ impl HistoryCoverage {
     }
 
     /// Marks `item` as damaged if it is still stored at the same location, and returns whether it was.
-    pub(super) fn withdraw(&mut self, item: Item) -> bool {
+    pub(super) fn invalidate(&mut self, item: Item) -> bool {
         match item {
             Item::Data { period, location }
                 if (self.get_manifest(period))

@@ -1,4 +1,4 @@
-//! The unused ranges of a shared data file, which withdrawn and removed items leave behind.
+//! The unused ranges of a shared data file, which invalidated and removed items leave behind.
 
 use std::io;
 use std::ops::Range;

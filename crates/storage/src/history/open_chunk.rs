@@ -56,16 +56,16 @@ impl Snapshot<'_> {
             let row_table =
                 self.read_range(period, location, body_length..location.extent.length as usize)?;
             ChunkIndex::decode(request, &body_start, &row_table)
-                .map_err(|_| self.shared.withdraw(Item::Data { period, location }))
+                .map_err(|_| self.shared.invalidate(Item::Data { period, location }))
         })?;
         Ok(OpenChunk { snapshot: self, part, location, index, subtree: Cell::default() })
     }
 }
 
 impl OpenChunk<'_> {
-    pub fn withdraw(&self) -> HistoryError {
+    pub fn invalidate(&self) -> HistoryError {
         let period = self.part.summary.get_request().get_period();
-        self.snapshot.shared.withdraw(Item::Data { period, location: self.location })
+        self.snapshot.shared.invalidate(Item::Data { period, location: self.location })
     }
 
     fn read_bytes(&self, range: Range<usize>) -> Result<Vec<u8>, HistoryError> {
@@ -74,7 +74,7 @@ impl OpenChunk<'_> {
 
     pub fn read_layout(&self) -> Result<ChunkLayout, HistoryError> {
         let bytes = self.read_bytes(self.index.get_layout_range())?;
-        self.index.decode_layout(&bytes).map_err(|_| self.withdraw())
+        self.index.decode_layout(&bytes).map_err(|_| self.invalidate())
     }
 
     /// `positions` is not empty.
@@ -116,7 +116,7 @@ impl OpenChunk<'_> {
         // The position of a row's parent equals the row.
         let parent_roots = self.read_block_roots(rows.clone())?;
         decode(&self.index, rows, [&bytes, &operations_roots], &parent_roots)
-            .map_err(|_| self.withdraw())
+            .map_err(|_| self.invalidate())
     }
 
     /// Reads from records.
@@ -144,7 +144,7 @@ impl OpenChunk<'_> {
         let checkpoint = self.index.find_checkpoint(&self.read_layout()?, root);
         let Some((position, range)) = checkpoint else { return Ok(None) };
         let field_roots = ChunkIndex::decode_field_roots(&self.read_bytes(range)?);
-        Ok(Some((self.read_header(position)?, field_roots.map_err(|_| self.withdraw())?)))
+        Ok(Some((self.read_header(position)?, field_roots.map_err(|_| self.invalidate())?)))
     }
 
     /// Reads from blocks.
@@ -160,7 +160,7 @@ impl OpenChunk<'_> {
     ) -> Result<Vec<SignedBeaconBlock>, HistoryError> {
         let byte_range = self.index.get_byte_range(&ChunkIndex::extend_to_group_start(&rows));
         let bytes = self.read_bytes(byte_range)?;
-        self.index.decode_blocks(layout, rows, &bytes).map_err(|_| self.withdraw())
+        self.index.decode_blocks(layout, rows, &bytes).map_err(|_| self.invalidate())
     }
 
     /// Reads from blocks. Returns the response with as many of the blocks in `slots` as fit `max_bytes`.
@@ -174,7 +174,7 @@ impl OpenChunk<'_> {
         let bytes =
             self.read_bytes(self.index.get_byte_range(&ChunkIndex::extend_to_group_start(&rows)))?;
         let response = self.index.encode_blocks_response(&layout, rows, &bytes, max_bytes);
-        response.map_err(|_| self.withdraw())
+        response.map_err(|_| self.invalidate())
     }
 
     pub fn get_block_row(&self, slot: Slot) -> Result<usize, HistoryError> {

@@ -27,7 +27,7 @@ use super::snapshot::{Shared, Snapshot, check_payload_request, decode_checked};
 use super::{HistoryCoverage, HistoryError, MAX_RECORD_RANGE_SLOTS};
 use crate::{PayloadReader, PayloadStore, StorageError};
 
-/// Thread-safe reads of committed history. A read that finds damaged data withdraws it from the
+/// Thread-safe reads of committed history. A read that finds damaged data invalidates it from the
 /// coverage and returns `NotYetVerified`.
 #[derive(Clone)]
 pub struct HistoryReader(pub(super) Arc<Shared>);
@@ -270,7 +270,7 @@ impl HistoryReader {
         let snapshot = self.0.get_snapshot();
         let part = snapshot.get_start_part(slot..slot.saturating_add(1))?;
         BlockCommitments::new(snapshot.restore_records(part)?)
-            .map_err(|_| snapshot.withdraw_item(part, part.records))
+            .map_err(|_| snapshot.invalidate_item(part, part.records))
     }
 
     /// Returns the result of `read_body` for the part that answers `request`, and the requested branch.
@@ -296,7 +296,7 @@ impl HistoryReader {
         self.read_branched_response(request, |snapshot, part| {
             let bytes = snapshot.read_record_bytes(part)?;
             encode_records_response(part.summary.get_request(), &bytes, request.slot_count)
-                .map_err(|_| snapshot.withdraw_item(part, part.records))
+                .map_err(|_| snapshot.invalidate_item(part, part.records))
         })
     }
 
@@ -308,7 +308,7 @@ impl HistoryReader {
                 return Ok(body);
             }
             let chunk = snapshot.open_blocks(part)?;
-            chunk.index.truncate_body(&body, request.slot_count).map_err(|_| chunk.withdraw())
+            chunk.index.truncate_body(&body, request.slot_count).map_err(|_| chunk.invalidate())
         })
     }
 

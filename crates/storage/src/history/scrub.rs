@@ -1,4 +1,4 @@
-//! Reads stored history that nobody has requested, so that damage is withdrawn and fetched again.
+//! Reads stored history that nobody has requested, so that damage is invalidated and fetched again.
 
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{Slot, get_period};
@@ -8,7 +8,7 @@ use super::{HistoryError, HistoryReader, accept_unavailable};
 use crate::{PayloadStore, StorageError};
 
 impl HistoryReader {
-    /// Checks the items from `start_slot` backwards until it has read `max_bytes`, and withdraws damaged
+    /// Checks the items from `start_slot` backwards until it has read `max_bytes`, and invalidates damaged
     /// ones. Returns the slot to continue from, or `None` once it has passed genesis.
     pub fn scrub(&self, start_slot: Slot, max_bytes: usize) -> Result<Option<Slot>, StorageError> {
         let (snapshot, mut byte_count) = (self.0.get_snapshot(), 0);

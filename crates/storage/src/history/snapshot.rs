@@ -1,4 +1,4 @@
-//! Checked reads of the items in one coverage. A damaged item is withdrawn.
+//! Checked reads of the items in one coverage. A damaged item is invalidated.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ pub struct Shared {
     pub trusted_states: Cache<[Root; 2], TrustedState>,
     pub root_index: RootIndex,
     /// Damaged items found since the store was opened.
-    pub withdrawn_count: AtomicU64,
+    pub invalidated_count: AtomicU64,
 }
 
 type PartKey = (Range<Slot>, bool, Root);
@@ -47,7 +47,7 @@ pub struct Published {
     /// What is stored, while `coverage` is empty because nothing proves the anchor.
     pub unproven_coverage: Option<Arc<HistoryCoverage>>,
     /// Items that reads found damaged since the writer last looked, and whether each has been reported.
-    pub withdrawn_items: Vec<(Item, bool)>,
+    pub invalidated_items: Vec<(Item, bool)>,
 }
 
 impl Shared {
@@ -61,7 +61,7 @@ impl Shared {
             block_indices: Cache::new("block_index", CHUNK_INDEX_CACHE_SIZE),
             trusted_states: Cache::new("trusted_state", TRUSTED_STATE_CACHE_SIZE),
             root_index: RootIndex::default(),
-            withdrawn_count: AtomicU64::new(0),
+            invalidated_count: AtomicU64::new(0),
         }
     }
 
@@ -70,22 +70,22 @@ impl Shared {
     }
 
     /// Stops reporting `item` as verified, and returns the error for the read that found the damage.
-    pub fn withdraw(&self, item: Item) -> HistoryError {
+    pub fn invalidate(&self, item: Item) -> HistoryError {
         let mut published = self.published.write();
         let mut coverage = (*published.coverage).clone();
-        let is_published = coverage.withdraw(item);
+        let is_published = coverage.invalidate(item);
         if is_published {
             self.report_damage(item);
             published.coverage = coverage.build_snapshot(coverage.get_version() + 1);
         }
-        if published.withdrawn_items.iter().all(|(other, _)| *other != item) {
-            published.withdrawn_items.push((item, is_published));
+        if published.invalidated_items.iter().all(|(other, _)| *other != item) {
+            published.invalidated_items.push((item, is_published));
         }
         HistoryError::NotYetVerified
     }
 
     pub fn report_damage(&self, item: impl std::fmt::Debug) {
-        self.withdrawn_count.fetch_add(1, Ordering::Relaxed);
+        self.invalidated_count.fetch_add(1, Ordering::Relaxed);
         tracing::warn!(?item, "stored history is damaged or of another chain, and is replaced");
         metrics::counter!("cassowary_history_damaged_items_total").increment(1);
     }
@@ -120,7 +120,7 @@ impl Snapshot<'_> {
         let bytes =
             file.map_or(Ok(None), |file| location.extent.read(&**file, location.tag, range));
         (bytes.map_err(StorageError::from)?)
-            .ok_or_else(|| self.shared.withdraw(Item::Data { period, location }))
+            .ok_or_else(|| self.shared.invalidate(Item::Data { period, location }))
     }
 
     pub fn read_item(&self, period: Period, location: Location) -> Result<Vec<u8>, HistoryError> {
@@ -174,14 +174,14 @@ impl Snapshot<'_> {
         let bytes = self.read_record_bytes(part)?;
         let records = VerifiedRecords::restore(part.summary.get_request(), &bytes).ok();
         (records.filter(|records| *records.get_summary() == part.summary))
-            .ok_or_else(|| self.withdraw_item(part, part.records))
+            .ok_or_else(|| self.invalidate_item(part, part.records))
     }
 
-    /// Withdraws `item`, which is the records or the blocks of `part`.
-    pub fn withdraw_item(&self, part: &Part, item: ItemState) -> HistoryError {
+    /// Invalidates `item`, which is the records or the blocks of `part`.
+    pub fn invalidate_item(&self, part: &Part, item: ItemState) -> HistoryError {
         let period = part.summary.get_request().get_period();
         item.get_location().map_or(HistoryError::NotYetVerified, |location| {
-            self.shared.withdraw(Item::Data { period, location })
+            self.shared.invalidate(Item::Data { period, location })
         })
     }
 
@@ -272,7 +272,7 @@ impl Snapshot<'_> {
         match read(&self.shared.payloads, slot, self.read_slot_root(slot)?) {
             Ok(Some(value)) => Ok(value),
             Ok(None) | Err(StorageError::Damaged(_)) => {
-                Err(self.shared.withdraw(Item::Payload(slot)))
+                Err(self.shared.invalidate(Item::Payload(slot)))
             }
             Err(error) => Err(error.into()),
         }

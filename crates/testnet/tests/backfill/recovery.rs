@@ -103,7 +103,7 @@ fn payload_that_no_peer_has_does_not_hide_the_later_ones_of_its_group() {
 }
 
 #[test]
-fn damage_that_nobody_reads_is_withdrawn_after_a_start_and_after_new_finality() {
+fn damage_that_nobody_reads_is_invalidated_after_a_start_and_after_new_finality() {
     for is_running in [false, true] {
         let mut network = Network::new(4);
         let damaged = network.add_holder();

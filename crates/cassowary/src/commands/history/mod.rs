@@ -16,7 +16,7 @@ use crate::progress::Progress;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Checks all stored history against the stored anchor again. Damaged data is withdrawn, so
+    /// Checks all stored history against the stored anchor again. Damaged data is invalidated, so
     /// that the node fetches it at its next start, and the exit status is then 1.
     Verify {
         /// The data directory of a node that is not running.

@@ -15,12 +15,12 @@ impl HistoryStore {
         if std::mem::replace(&mut self.has_failed_commit, true) {
             return Err(std::io::Error::other("an earlier history commit failed").into());
         }
-        self.apply_withdrawals();
+        self.apply_invalidations();
         self.repair_records()?;
         self.move_finished_periods()?;
         self.staged.anchor.clone().map_or(Ok(()), |anchor| self.store_committee(&anchor))?;
         self.check_payloads()?;
-        self.apply_withdrawals();
+        self.apply_invalidations();
         for file_id in std::mem::take(&mut self.unsynced_file_ids) {
             self.staged.files[&file_id].sync()?;
         }
@@ -90,8 +90,8 @@ impl HistoryStore {
     pub(super) fn publish(&mut self) {
         let shared = self.shared.clone();
         let mut published = shared.published.write();
-        // Items that readers withdrew during the commit stay withdrawn.
-        self.withdraw_items(std::mem::take(&mut published.withdrawn_items));
+        // Items that readers invalidated during the commit stay invalidated.
+        self.invalidate_items(std::mem::take(&mut published.invalidated_items));
         published.unproven_coverage =
             self.is_anchor_unproven.then(|| Arc::new(self.staged.clone()));
         let mut empty_coverage = HistoryCoverage::new(self.staged.options);

@@ -141,7 +141,7 @@ impl HistoryStore {
         self.put_records(records)
     }
 
-    /// Withdraws the records from `first_period` on that are damaged or of another chain. The anchor
+    /// Invalidates the records from `first_period` on that are damaged or of another chain. The anchor
     /// has the committee and the best update of every period up to its own.
     pub(super) fn check_periods(&mut self, first_period: Period) -> Result<(), StorageError> {
         let snapshot = self.get_staged_snapshot();
@@ -154,10 +154,10 @@ impl HistoryStore {
                 && let Some(record) = accept_unavailable(snapshot.read_period(period))?
                 && let Err(VerifyError::Invalid(_)) = anchor.verify_period_roots(request, &record)
             {
-                snapshot.shared.withdraw(Item::Data { period, location });
+                snapshot.shared.invalidate(Item::Data { period, location });
             }
         }
-        self.apply_withdrawals();
+        self.apply_invalidations();
         Ok(())
     }
 }

@@ -152,14 +152,14 @@ impl HistoryStore {
 
     /// Marks `items` as damaged, and reports those that are not yet. Their space is free at once: a read
     /// through an older manifest or snapshot finds either the same bytes there or a failed checksum.
-    fn withdraw_items(&mut self, items: impl IntoIterator<Item = (Item, bool)>) {
+    fn invalidate_items(&mut self, items: impl IntoIterator<Item = (Item, bool)>) {
         let mut has_freed = false;
         for (item, is_reported) in items {
-            let is_withdrawn = self.staged.withdraw(item);
-            if is_withdrawn && !is_reported {
+            let is_invalidated = self.staged.invalidate(item);
+            if is_invalidated && !is_reported {
                 self.shared.report_damage(item);
             }
-            has_freed |= is_withdrawn && matches!(item, Item::Data { .. });
+            has_freed |= is_invalidated && matches!(item, Item::Data { .. });
         }
         if has_freed {
             self.has_replaced_items = true;
@@ -167,15 +167,15 @@ impl HistoryStore {
         }
     }
 
-    /// Applies the withdrawals of reads, so that a replacement is not taken for a duplicate.
-    fn apply_withdrawals(&mut self) {
-        let items = std::mem::take(&mut self.shared.published.write().withdrawn_items);
-        self.withdraw_items(items);
+    /// Applies the invalidations of reads, so that a replacement is not taken for a duplicate.
+    fn apply_invalidations(&mut self) {
+        let items = std::mem::take(&mut self.shared.published.write().invalidated_items);
+        self.invalidate_items(items);
     }
 
     /// Returns a view that includes the writes since the last commit.
     fn get_staged_snapshot(&mut self) -> Snapshot<'_> {
-        self.apply_withdrawals();
+        self.apply_invalidations();
         Snapshot { shared: &self.shared, coverage: Arc::new(self.staged.clone()) }
     }
 
@@ -218,7 +218,7 @@ impl HistoryStore {
 
     /// Stores `period`, unless the same or a better update is stored. Later signatures are better.
     pub fn put_period(&mut self, period: &VerifiedPeriod) -> Result<(), StorageError> {
-        self.apply_withdrawals();
+        self.apply_invalidations();
         let request = period.get_request();
         let stored = self.staged.get_stored_period(request.period);
         let expected =

@@ -68,7 +68,7 @@ impl HistoryStore {
     }
 
     fn put_branch(&mut self, records: &VerifiedRecords) -> Result<(), StorageError> {
-        self.apply_withdrawals();
+        self.apply_invalidations();
         let Some(branch) = records.get_branch() else { return Ok(()) };
         let (summary, period) =
             (records.get_summary(), records.get_summary().get_request().get_period());
@@ -189,7 +189,7 @@ impl HistoryStore {
             let body = accept_unavailable(self.get_staged_snapshot().read_body(&part))?;
             match body.and_then(|body| VerifiedChunk::restore(request, body.into()).ok()) {
                 Some(chunk) => self.write_part(chunk.get_records(), PartBlocks::Absent)?,
-                None => self.withdraw_items([(
+                None => self.invalidate_items([(
                     Item::Data { period: request.get_period(), location },
                     false,
                 )]),
@@ -204,7 +204,7 @@ impl HistoryStore {
         &mut self,
         indices: impl IntoIterator<Item = u64>,
     ) -> Result<(), StorageError> {
-        self.apply_withdrawals();
+        self.apply_invalidations();
         for index in indices {
             let whole_part = self.staged.iter_parts_of(index).find(|it| it.summary.is_whole());
             if let Some(part) =

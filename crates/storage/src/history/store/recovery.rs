@@ -106,7 +106,7 @@ impl HistoryStore {
                 store.mark_period_lost(period);
             }
         }
-        store.withdraw_truncated_items()?;
+        store.invalidate_truncated_items()?;
         store.link_stored_items()?;
         store.unchecked_payload_chunks.clear();
         Ok(store)
@@ -132,7 +132,7 @@ impl HistoryStore {
         }
     }
 
-    fn withdraw_truncated_items(&mut self) -> Result<(), StorageError> {
+    fn invalidate_truncated_items(&mut self) -> Result<(), StorageError> {
         let mut lengths = BTreeMap::new();
         for (file_id, file) in &self.staged.files {
             lengths.insert(*file_id, file.get_length()?);
@@ -143,7 +143,7 @@ impl HistoryStore {
         let items = Vec::from_iter(
             locations.map(|(period, location)| (Item::Data { period, location }, false)),
         );
-        self.withdraw_items(items);
+        self.invalidate_items(items);
         Ok(())
     }
 

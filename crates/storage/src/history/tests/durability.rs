@@ -45,7 +45,11 @@ fn crash_at_any_write_keeps_all_that_was_reported() {
             backfill(&mut store, &HOLDER).unwrap();
             assert!(reader.get_coverage().is_complete(), "write {write_count}");
             assert_eq!(audit_history(disk).unwrap().failed_count, 0, "write {write_count}");
-            assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0, "write {write_count}");
+            assert_eq!(
+                reader.0.invalidated_count.load(Ordering::Relaxed),
+                0,
+                "write {write_count}"
+            );
         }
         if result.is_ok() {
             assert!(write_count > 50);
@@ -132,7 +136,7 @@ fn check_damage_to_each_file(copy_disk: fn(&MemoryDisk) -> MemoryDisk) {
             read_all_history(&reader, &peer, ANCHOR_SLOT);
             let context = format!("{name} at {offset}, truncated: {is_truncated}");
             if name.starts_with("data-") || name == "records" {
-                assert_ne!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0, "{context}");
+                assert_ne!(reader.0.invalidated_count.load(Ordering::Relaxed), 0, "{context}");
             }
             // Only this file has nothing but blocks, which the node cannot rebuild.
             if name == "data-0" {
@@ -148,12 +152,12 @@ fn check_damage_to_each_file(copy_disk: fn(&MemoryDisk) -> MemoryDisk) {
 }
 
 #[test]
-fn unreadable_data_is_withdrawn_and_stored_elsewhere() {
+fn unreadable_data_is_invalidated_and_stored_elsewhere() {
     check_bad_block_in_each_file(MemoryDisk::copy_written);
 }
 
 #[test]
-fn unreadable_data_after_a_power_loss_is_withdrawn_and_stored_elsewhere() {
+fn unreadable_data_after_a_power_loss_is_invalidated_and_stored_elsewhere() {
     check_bad_block_in_each_file(MemoryDisk::copy_synced);
 }
 
@@ -210,7 +214,7 @@ fn damage_to_a_payload_file_loses_only_the_payloads_that_it_covers() {
 }
 
 #[test]
-fn audit_counts_every_item_and_withdraws_a_damaged_one() {
+fn audit_counts_every_item_and_invalidates_a_damaged_one() {
     let (_, disk) = CHAIN.create_holder(LAST_SLOT);
     let report = audit_history(disk.clone()).unwrap();
     // The payload of the anchor's block is stored too.
@@ -231,7 +235,7 @@ fn audit_counts_every_item_and_withdraws_a_damaged_one() {
 }
 
 #[test]
-fn replacement_reuses_the_space_of_a_withdrawn_chunk() {
+fn replacement_reuses_the_space_of_an_invalidated_chunk() {
     let (mut store, disk) = CHAIN.create_holder(1450);
     let file = disk.open_file("data-0").unwrap();
     let intact_length = file.get_length().unwrap();

@@ -139,7 +139,7 @@ fn directory_that_mixes_two_chains_serves_only_that_of_its_anchor() {
 }
 
 #[test]
-fn audit_withdraws_a_chunk_that_a_real_branch_contradicts() {
+fn audit_invalidates_a_chunk_that_a_real_branch_contradicts() {
     let (mut store, disk) = FORK.create_holder(700);
     store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
     fetch_chunk(&mut store, &HOLDER, 1).unwrap();

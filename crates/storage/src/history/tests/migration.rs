@@ -1,7 +1,7 @@
 //! The conversion of a directory of format version 2.
 //!
 //! The store of release 0.5.3 (commit 222316e9) wrote `fixtures/history-0.5.3.tar.zst` for `OLD_CHAIN`, with
-//! `history_slots` 0. It joined at slot 64 and archived up to slot 16,320, and an audit then withdrew the
+//! `history_slots` 0. It joined at slot 64 and archived up to slot 16,320, and an audit then invalidated the
 //! damaged chunk 31. So it has a chunk suffix, a retained anchor, a lost item, a partial chunk and three
 //! payload files. The constants are what that store served.
 
@@ -52,7 +52,7 @@ fn check_answers(disk: Arc<MemoryDisk>) -> HistoryStore {
     let store = open_store(disk.clone()).unwrap();
     let (reader, mut counts) = (store.get_reader(), [0; 2]);
     assert_eq!(reader.get_coverage().get_verified_ranges(), RECORD_RANGES);
-    assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0);
+    assert_eq!(reader.0.invalidated_count.load(Ordering::Relaxed), 0);
     for built in &OLD_CHAIN.blocks {
         let slot = built.header.slot;
         counts[0] += usize::from(reader.get_block(slot).is_ok_and(|it| it == *built.block));
@@ -121,7 +121,7 @@ fn manifest_holes_of_release_0_4_0_are_no_damage() {
     for blank_period_count in [0, 3] {
         let disk = create_disk(0, &vec![0; blank_period_count * PERIOD_BYTES as usize]);
         let reader = chain.open_store(disk.clone(), NO_BACKFILL).get_reader();
-        assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0);
+        assert_eq!(reader.0.invalidated_count.load(Ordering::Relaxed), 0);
         assert_eq!(reader.get_coverage().get_verified_ranges(), [33_024..=33_343]);
         assert!(reader.get_coverage().is_complete());
         chain.check_verified_ranges(&reader, 23);
@@ -135,7 +135,7 @@ fn manifest_holes_of_release_0_4_0_are_no_damage() {
         assert_eq!(audit_history(disk).unwrap().failed_count, 0);
     }
     let reader = chain.open_store(create_disk(PERIOD_BYTES / 2, &[1]), NO_BACKFILL).get_reader();
-    assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 1, "the only copy is damaged");
+    assert_eq!(reader.0.invalidated_count.load(Ordering::Relaxed), 1, "the only copy is damaged");
 }
 
 /// Returns whether release 0.5.3 refuses `disk`: it does if an anchor file starts with another version.

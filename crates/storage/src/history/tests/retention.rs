@@ -71,7 +71,7 @@ fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
 }
 
 #[test]
-fn damaged_chunk_roots_withdraw_no_slot() {
+fn damaged_chunk_roots_invalidate_no_slot() {
     let disk = Arc::<MemoryDisk>::default();
     let options =
         HistoryOptions { history_slots: Some(300), payload_retention: Retention::Slots(0) };
@@ -442,7 +442,7 @@ fn lower_retention_deletes_payloads_before_its_first_write() {
     disk.fail_after(u64::MAX);
     let reader = CHAIN.open_store(disk.clone(), apply_retention(&disk, retention)).get_reader();
     assert!(reader.get_coverage().is_complete());
-    assert_eq!(reader.0.withdrawn_count.load(std::sync::atomic::Ordering::Relaxed), 0);
+    assert_eq!(reader.0.invalidated_count.load(std::sync::atomic::Ordering::Relaxed), 0);
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn check_stored(
             ),
         }
     }
-    assert_eq!(reader.0.withdrawn_count.load(Ordering::Relaxed), 0);
+    assert_eq!(reader.0.invalidated_count.load(Ordering::Relaxed), 0);
 }
 
 fn is_in_share(share: &str) -> impl Fn(Segment) -> bool + Copy {
