@@ -153,7 +153,7 @@ impl ForkChoice {
     }
 
     /// Brings back the folded blocks that the messages since the last call can depend on, and applies
-    /// those messages. `get_slot` knows the slot of every held block.
+    /// those messages. `get_slot` knows the slot of every imported block.
     pub fn unfold_named_blocks(&mut self, get_slot: impl Fn(Root) -> Option<Slot>) {
         while !self.folds.named_roots.is_empty() {
             let roots = std::mem::take(&mut self.folds.named_roots);

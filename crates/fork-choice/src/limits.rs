@@ -9,7 +9,7 @@ pub const MAX_VOTES_PER_VALIDATOR_SLOT: usize = 8;
 pub const SATURATING_BRANCH_COUNT: usize = 4;
 /// Blocks that the caller may pass per proposer and slot, besides those that a message names.
 pub const MAX_BLOCKS_PER_PROPOSER_SLOT: usize = 8;
-/// Roots without a held block whose payload or PTC votes are kept. The oldest is evicted first.
+/// Roots without an imported block whose payload or PTC votes are kept. The oldest is evicted first.
 pub const MAX_UNKNOWN_PAYLOAD_ROOTS: usize = 4096;
 /// Justified balance lists in memory: one for the reported head and one for a duty's epoch.
 pub const MAX_CACHED_BALANCES: usize = 2;

@@ -18,7 +18,7 @@ pub(crate) struct PayloadRecord {
 #[derive(Default)]
 pub(crate) struct EarlyPayloads {
     records: HashMap<Root, PayloadRecord>,
-    /// Roots that had no held block when their record was created, oldest first.
+    /// Roots that had no imported block when their record was created, oldest first.
     unknown_roots: VecDeque<Root>,
 }
 

@@ -11,7 +11,7 @@ use crate::seats::Seats;
 use crate::vote_store::OwnedVote;
 use crate::{Block, ForkChoice, ForkChoiceError, Vote};
 
-/// The state of a held block. A connected block that is not live is pruned at once.
+/// The state of an imported block. A connected block that is not live is pruned at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockStatus {
     /// An ancestor, or a payload that the block's chain builds on, is missing.
@@ -104,7 +104,7 @@ impl ForkChoice {
         self.votes.count_sparse_votes()
     }
 
-    /// Returns the held block `root`, live or unconnected.
+    /// Returns the imported block `root`, live or unconnected.
     pub fn get_block(&self, root: Root) -> Option<Block> {
         match self.tree.get_index(root) {
             Some(index) => Some(self.tree.get_block(index)),
@@ -121,7 +121,7 @@ impl ForkChoice {
     }
 
     /// Returns whether block `root` is live or unconnected.
-    pub fn is_block_held(&self, root: Root) -> bool {
+    pub fn is_block_imported(&self, root: Root) -> bool {
         self.get_block_status(root).is_some()
     }
 
@@ -150,7 +150,7 @@ impl ForkChoice {
         (self.tree.get(index).get_slot() <= slot).then(|| self.tree.get_root(index))
     }
 
-    /// Yields the held block `root` and then its held ancestors, newest first.
+    /// Yields the imported block `root` and then its imported ancestors, newest first.
     pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = Block> {
         std::iter::successors(self.get_block(root), |block| {
             self.get_block(block.parent_root).filter(|parent| parent.slot < block.slot)

@@ -118,7 +118,7 @@ impl ForkChoice {
         included_votes: &[Vote<'_>],
     ) -> Result<BlockOutcome, ForkChoiceError> {
         check_slot(block.slot)?;
-        if self.is_block_held(block.root) {
+        if self.is_block_imported(block.root) {
             return Ok(BlockOutcome::Known);
         }
         if let Some(parent) = self.get_block(block.parent_root)
@@ -138,7 +138,7 @@ impl ForkChoice {
         self.record_metrics();
         Ok(match self.tree.get_index(block.root) {
             Some(_) => BlockOutcome::Live,
-            None if self.is_block_held(block.root) => BlockOutcome::Unconnected,
+            None if self.is_block_imported(block.root) => BlockOutcome::Unconnected,
             None => BlockOutcome::Pruned,
         })
     }
@@ -251,9 +251,9 @@ impl ForkChoice {
     }
 
     fn bound_unknown_payloads(&mut self, root: Root) {
-        if !self.is_block_held(root)
+        if !self.is_block_imported(root)
             && let Some(oldest_root) = self.early_payloads.enqueue_unknown(root)
-            && !self.is_block_held(oldest_root)
+            && !self.is_block_imported(oldest_root)
         {
             self.early_payloads.remove(oldest_root);
             metrics::counter!("cassowary_fork_choice_evicted_payload_roots_total").increment(1);

@@ -540,7 +540,7 @@ fn no_step_uses_a_disk_for_a_peer_that_names_old_blocks_during_a_stall() {
     }
     let old_block = &old_blocks[0];
     let table = harness.node.get_chain().get_store().get_table();
-    assert!(table.needs_read(Column::HeldBlock, (old_block.header.slot, old_block.root)));
+    assert!(table.needs_read(Column::ImportedBlock, (old_block.header.slot, old_block.root)));
 
     let leaves = old_blocks[2..20].iter().map(|it| Leaf { slot: it.header.slot, root: it.root });
     let head = Leaf { slot: 8000, root: harness.builder.get_head_root() };

@@ -165,23 +165,23 @@ fn every_block_is_held_or_reported_as_pruned_once() {
         let (network, mut messages) = generate_messages(seed);
         messages.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
         let mut fork_choice = network.start_fork_choice();
-        let mut held_roots = BTreeSet::from([network.anchor.checkpoint.root]);
+        let mut imported_roots = BTreeSet::from([network.anchor.checkpoint.root]);
         let mut finalized_roots = Vec::<Root>::new();
         for message in &messages {
             message.deliver_to(&mut fork_choice);
             let pruned_blocks = fork_choice.take_pruned_blocks();
             if let Message::Block(block, _) = message
-                && (fork_choice.is_block_held(block.root)
+                && (fork_choice.is_block_imported(block.root)
                     || pruned_blocks.iter().any(|pruned| pruned.root == block.root))
             {
-                held_roots.insert(block.root);
+                imported_roots.insert(block.root);
             }
             for pruned in pruned_blocks {
-                assert!(held_roots.remove(&pruned.root), "seed {seed}");
+                assert!(imported_roots.remove(&pruned.root), "seed {seed}");
                 finalized_roots.extend(pruned.is_finalized.then_some(pruned.root));
             }
             let held = fork_choice.iter_live_blocks(0).chain(fork_choice.iter_unconnected_blocks());
-            assert_eq!(held_roots, held.map(|block| block.root).collect(), "seed {seed}");
+            assert_eq!(imported_roots, held.map(|block| block.root).collect(), "seed {seed}");
         }
         let view = View::new(&network, &messages);
         let mut expected_roots: Vec<_> = (0..=view.live[&view.finalized.root].slot)

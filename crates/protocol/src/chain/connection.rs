@@ -4,20 +4,20 @@
 use cassowary_fork_choice::Vote;
 use cassowary_types::{PayloadStatus, Root, SignedBeaconBlock, get_epoch};
 
-use super::held_block::HeldBlock;
+use super::imported_block::ImportedBlock;
 use super::limits::{LONG_CHAIN_BLOCK_COUNT, MAX_OVERDUE_BLOCKS, UNFOLDED_SLOTS};
 use super::voting::convert_vote;
 use super::{Chain, LookupError};
 
 /// A valid block includes only votes of its own epoch and the one before.
 pub fn convert_included_votes<'a>(
-    held_block: &HeldBlock,
+    imported_block: &ImportedBlock,
     block: &'a SignedBeaconBlock,
 ) -> Vec<Vote<'a>> {
     let attestations = block.message.body.attestations.iter();
     attestations
         .filter_map(|vote| {
-            Some(convert_vote(vote, &held_block.get_shuffling(get_epoch(vote.data.slot))?))
+            Some(convert_vote(vote, &imported_block.get_shuffling(get_epoch(vote.data.slot))?))
         })
         .collect()
 }
@@ -68,14 +68,14 @@ impl Chain {
         block: &SignedBeaconBlock,
     ) -> Result<bool, LookupError> {
         block.message.body.payload_attestations.iter().for_each(|it| self.add_ptc_vote(it));
-        let held_block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
-        if held_block.parent_status == PayloadStatus::Full
+        let imported_block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
+        if imported_block.parent_status == PayloadStatus::Full
             && !self.store.has_payload(block.message.parent_root)
         {
             return Ok(false);
         }
-        let votes = convert_included_votes(&held_block, block);
-        let fork_choice_block = self.tree.to_fork_choice_block(&held_block);
+        let votes = convert_included_votes(&imported_block, block);
+        let fork_choice_block = self.tree.to_fork_choice_block(&imported_block);
         self.fork_choice.add_block(fork_choice_block, &votes)?;
         self.unfold_named_blocks();
         let is_live = self.fork_choice.is_block_live(root);

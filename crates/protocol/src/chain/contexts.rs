@@ -1,4 +1,4 @@
-//! The `BranchContext`s of the held blocks. A chain that finalizes has them all in memory; otherwise
+//! The `BranchContext`s of the imported blocks. A chain that finalizes has them all in memory; otherwise
 //! they move to the store's table in batches.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use cassowary_types::hash::hash_parts;
 use cassowary_types::{BeaconBlockHeader, Checkpoint, Root, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 
-use super::held_block::BranchContext;
+use super::imported_block::BranchContext;
 use super::limits::{MAX_CACHED_EXIT_QUEUE_BATCHES, MAX_UNSAVED_CONTEXTS};
 use super::recent_map::RecentMap;
 

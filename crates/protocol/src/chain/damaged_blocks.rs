@@ -1,4 +1,4 @@
-//! Held blocks whose two copies a client's or a peer's read has found damaged. They stay in the chain while
+//! Imported blocks whose two copies a client's or a peer's read has found damaged. They stay in the chain while
 //! sync fetches them again, so that the node keeps following their descendants.
 
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use super::{Chain, LookupError};
 impl Chain {
     pub(super) fn refresh_damaged_blocks(&mut self) {
         self.damaged_blocks.append(&mut self.store.take_damaged_blocks());
-        // The finalized block has no held parent, from whose state its record could be derived.
+        // The finalized block has no imported parent, from whose state its record could be derived.
         let tree = &self.tree;
         self.damaged_blocks
             .retain(|root| tree.get(*root).and_then(|it| tree.get_parent(&it)).is_some());

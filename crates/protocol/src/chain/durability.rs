@@ -148,8 +148,8 @@ impl Chain {
         self.registry.remove_shufflings_before(checkpoint.epoch + 1);
         self.fork_choice.take_pruned_blocks();
         // A pruned block may have been the one with the highest finalized checkpoint.
-        let held_checkpoints = self.tree.iter_from(0).map(|held| held.get_context().finalized);
-        self.highest_finalized = held_checkpoints.fold(checkpoint, Checkpoint::max);
+        let imported_checkpoints = self.tree.iter_from(0).map(|held| held.get_context().finalized);
+        self.highest_finalized = imported_checkpoints.fold(checkpoint, Checkpoint::max);
         Ok(anchor)
     }
 }

@@ -95,7 +95,7 @@ impl Chain {
             let votes = included_votes.remove(root).into_iter().flatten();
             votes.chain(list_waiting_votes(*root)).map(move |vote| (index, vote))
         });
-        // The held parent fixes the committees of these epochs, so no block has to be applied.
+        // The imported parent fixes the committees of these epochs, so no block has to be applied.
         let epochs = get_epoch(first.slot)..=get_epoch(first.slot) + 1;
         let votes = votes.filter(|(_, vote)| epochs.contains(&get_epoch(vote.data.slot)));
 

@@ -12,7 +12,7 @@ use super::voting::load_weights;
 use super::{Chain, ChainEvent, ChainSnapshot, HeadEvent, LookupError, ReorgEvent, SyncMode};
 
 impl Chain {
-    /// Makes `checkpoint`, which is known to be finalized and whose block is held, the finalized one
+    /// Makes `checkpoint`, which is known to be finalized and whose block is imported, the finalized one
     /// at the next `update_head`. Fork choice loses the votes that no block includes.
     #[cfg(test)]
     pub fn adopt_finality(
@@ -159,7 +159,7 @@ impl Chain {
         Ok(())
     }
 
-    /// Returns whether a held block finalizes a checkpoint that extends this node's finality. Fork
+    /// Returns whether an imported block finalizes a checkpoint that extends this node's finality. Fork
     /// choice lacks that block then, and no peer may hold the payloads that would connect it.
     fn is_restart_due(&self) -> bool {
         let (candidate, finalized) = (self.highest_finalized, self.fork_choice.get_finalized());

@@ -12,7 +12,7 @@ use cassowary_types::{
     SignedBeaconBlock, SignedBeaconBlockHeader, Slot, TreeHash, get_epoch, get_start_slot,
 };
 
-use super::held_block::HeldBlock;
+use super::imported_block::ImportedBlock;
 use super::limits::{
     MAX_PARALLEL_SLOTS, MAX_STORED_STATES_PER_INTERVAL, MIN_PARALLEL_BLOCK_COUNT,
     STORED_STATE_INTERVAL,
@@ -294,11 +294,11 @@ impl Chain {
         self.connect_new_block(root, block)
     }
 
-    /// Returns the header of a held block, or of a finalized one that is stored intact.
+    /// Returns the header of an imported block, or of a finalized one that is stored intact.
     fn find_header(&self, root: Root) -> Option<BeaconBlockHeader> {
-        let held_header =
+        let imported_header =
             self.tree.get(root).and_then(|block| Some(block.read_details().ok()?.header));
-        held_header.or_else(|| super::read_header(&self.store, root))
+        imported_header.or_else(|| super::read_header(&self.store, root))
     }
 
     /// Returns whether a child of `parent_root` at `slot` starts an interval that has room for a state.
@@ -309,11 +309,11 @@ impl Chain {
                 < MAX_STORED_STATES_PER_INTERVAL
     }
 
-    /// Yields the held blocks with the slot and proposer of `header`.
+    /// Yields the imported blocks with the slot and proposer of `header`.
     pub(super) fn iter_proposals(
         &self,
         header: &BeaconBlockHeader,
-    ) -> impl Iterator<Item = HeldBlock<'_>> {
+    ) -> impl Iterator<Item = ImportedBlock<'_>> {
         self.tree
             .iter_from(header.slot)
             .take_while(|block| block.slot == header.slot)

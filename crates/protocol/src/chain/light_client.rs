@@ -157,7 +157,7 @@ impl Chain {
         Ok(())
     }
 
-    /// Returns `None` if the attested block is not held.
+    /// Returns `None` if the attested block is not imported.
     fn build_finality_update(
         &self,
         attested_root: Root,

@@ -16,7 +16,7 @@ pub const MAX_RECENT_STATES: usize = 8;
 /// Shufflings of blocks that are two or more epochs older than the shuffling.
 pub const MAX_CACHED_SHUFFLINGS: usize = 64;
 pub const MAX_CACHED_PTCS: usize = 96;
-/// The newest held blocks keep their header and bid in memory, and the others are read from the store.
+/// The newest imported blocks keep their header and bid in memory, and the others are read from the store.
 pub const MAX_RESIDENT_HEADERS: usize = 512;
 /// Older blocks that peers' messages have named, and that wait for a job to read them.
 pub const MAX_QUEUED_PREFETCHES: usize = 1024;
@@ -83,7 +83,7 @@ pub const MAX_USUAL_VOTE_AGE_SLOTS: Slot = 4;
 /// A dense vote has at least the committee divided by this, which is a quarter of a subnet.
 pub const DENSE_VOTE_DIVISOR: usize = 256;
 
-/// Blocks of one slot that are always held. Two sides of a partition need no more.
+/// Blocks of one slot that are always imported. Two sides of a partition need no more.
 pub const FREE_BLOCKS_PER_SLOT: usize = 2;
 /// Further blocks of a slot that are off the head's proposer schedule, or beyond a proposer's
 /// limit, draw on an allowance of this size.

@@ -9,12 +9,12 @@ use cassowary_types::{
     ValidatorIndex, get_epoch, get_start_slot,
 };
 
-use super::held_block::{BlockDetails, HeldBlock};
+use super::imported_block::{BlockDetails, ImportedBlock};
 use super::limits::SHUFFLED_VALIDATORS_PER_SLOT;
 use super::states::Origin;
 use super::{Chain, LookupError};
 
-/// A held block: the finalized one or a valid descendant.
+/// An imported block: the finalized one or a valid descendant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockSummary {
     pub root: Root,
@@ -25,12 +25,12 @@ pub struct BlockSummary {
     pub has_payload: bool,
 }
 
-/// A held block whose payload is not stored.
+/// An imported block whose payload is not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MissingPayload {
     pub root: Root,
     pub slot: Slot,
-    /// Whether a held child builds on the payload, and is unconnected without it.
+    /// Whether an imported child builds on the payload, and is unconnected without it.
     pub is_needed: bool,
 }
 
@@ -46,7 +46,9 @@ pub enum FinalityRelation {
     Unknown,
 }
 
-fn describe_missing_payload(HeldBlock { root, slot, entry, .. }: HeldBlock) -> MissingPayload {
+fn describe_missing_payload(
+    ImportedBlock { root, slot, entry, .. }: ImportedBlock,
+) -> MissingPayload {
     MissingPayload { root, slot, is_needed: entry.has_full_child }
 }
 
@@ -55,7 +57,7 @@ impl Chain {
         self.tree.get(root).is_some()
     }
 
-    /// Returns whether the block `root` is held, and will be once the finality of fork choice is reported.
+    /// Returns whether the block `root` is imported, and will be once the finality of fork choice is reported.
     pub fn has_retained_block(&self, root: Root) -> bool {
         match self.fork_choice.get_finalized() {
             finalized if finalized == self.get_finalized() => self.has_block(root),
@@ -91,7 +93,7 @@ impl Chain {
         })
     }
 
-    /// Returns the last block at or before `slot` on the chain of the held block `root`. Reaches
+    /// Returns the last block at or before `slot` on the chain of the imported block `root`. Reaches
     /// back to one period before the finalized block.
     pub fn get_ancestor(&self, root: Root, slot: Slot) -> Option<Root> {
         match self.tree.get_ancestor(root, slot) {
@@ -100,7 +102,7 @@ impl Chain {
         }
     }
 
-    /// Returns the target of a vote in `epoch` for the held block `root`.
+    /// Returns the target of a vote in `epoch` for the imported block `root`.
     pub fn get_checkpoint(&self, root: Root, epoch: Epoch) -> Option<Checkpoint> {
         self.get_ancestor(root, get_start_slot(epoch)).map(|root| Checkpoint { epoch, root })
     }
@@ -114,7 +116,7 @@ impl Chain {
         self.states.lookup_origin
     }
 
-    /// Returns the shuffling of `epoch` on the chain of the held block `root`. It needs a state,
+    /// Returns the shuffling of `epoch` on the chain of the imported block `root`. It needs a state,
     /// and budget, only on the first call for an epoch two or more after the block's.
     pub fn get_shuffling(&mut self, root: Root, epoch: Epoch) -> Result<Shuffling, LookupError> {
         let block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
@@ -134,7 +136,7 @@ impl Chain {
         Ok(shuffling)
     }
 
-    /// Returns the committee of `slot` on the chain of the held block `root`. See `get_shuffling`.
+    /// Returns the committee of `slot` on the chain of the imported block `root`. See `get_shuffling`.
     pub fn get_committee(&mut self, root: Root, slot: Slot) -> Result<Committee, LookupError> {
         let shuffling = self.get_shuffling(root, get_epoch(slot))?;
         self.get_committee_within_budget(&shuffling, slot)
@@ -164,7 +166,7 @@ impl Chain {
         own.is_some_and(|own| own.get_id() == shuffling.get_id())
     }
 
-    /// Returns the validator of each PTC seat of the held block `root`. It needs a state, and
+    /// Returns the validator of each PTC seat of the imported block `root`. It needs a state, and
     /// budget, only for a block that was not imported recently.
     pub fn get_ptc(&mut self, root: Root) -> Result<Arc<[ValidatorIndex]>, LookupError> {
         if let Some(ptc) = self.ptcs.get(&root).filter(|_| self.has_block(root)) {
@@ -175,7 +177,7 @@ impl Chain {
         Ok(ptc)
     }
 
-    /// Returns the post-state of the held block `root`, advanced to `slot` if that is later. It is
+    /// Returns the post-state of the imported block `root`, advanced to `slot` if that is later. It is
     /// for this node's own duties, and never refused for the regeneration budget.
     pub fn get_state(&mut self, root: Root, slot: Slot) -> Result<Arc<BeaconState>, LookupError> {
         self.states.load(&self.tree, root, slot, Origin::Local)
@@ -190,7 +192,7 @@ impl Chain {
         self.states.load(&self.tree, root, slot, self.states.lookup_origin)
     }
 
-    /// Returns up to `max_count` held blocks without a held child, unconnected ones too, newest first.
+    /// Returns up to `max_count` imported blocks without an imported child, unconnected ones too, newest first.
     pub fn get_leaves(&self, max_count: usize) -> Vec<(Slot, Root)> {
         self.tree
             .iter_column(Column::Leaf, 0)
@@ -206,7 +208,7 @@ impl Chain {
         keys.skip_while(|key| *key >= end_key).take(max_count).collect()
     }
 
-    /// Yields the held blocks without a stored payload, oldest first. Genesis has no payload.
+    /// Yields the imported blocks without a stored payload, oldest first. Genesis has no payload.
     pub fn iter_missing_payloads(&self) -> impl DoubleEndedIterator<Item = MissingPayload> + '_ {
         self.tree.iter_column(Column::MissingPayload, 0).map(describe_missing_payload)
     }
@@ -219,7 +221,7 @@ impl Chain {
             .filter(|it| !self.is_payload_unsynced(it.root))
     }
 
-    /// Returns `None` unless the block `root` is held and its payload has not arrived.
+    /// Returns `None` unless the block `root` is imported and its payload has not arrived.
     pub fn get_missing_payload(&self, root: Root) -> Option<MissingPayload> {
         let block = self.tree.get(root).filter(|block| {
             block.slot > 0 && !self.has_payload(root) && !self.is_payload_unsynced(root)
@@ -227,14 +229,14 @@ impl Chain {
         Some(describe_missing_payload(block))
     }
 
-    /// Returns whether the chain of the held block `leaf_root` builds on `payload`.
+    /// Returns whether the chain of the imported block `leaf_root` builds on `payload`.
     pub fn is_payload_included(&self, leaf_root: Root, payload: &MissingPayload) -> bool {
         self.tree
             .get_child_on_branch(payload.root, leaf_root)
             .is_some_and(|child| child.parent_status == PayloadStatus::Full)
     }
 
-    /// Yields the held blocks from `start_slot` on, in slot order.
+    /// Yields the imported blocks from `start_slot` on, in slot order.
     pub fn iter_blocks(
         &self,
         start_slot: Slot,
@@ -242,14 +244,14 @@ impl Chain {
         self.tree.iter_from(start_slot).map(|block| (block.slot, block.root))
     }
 
-    /// Returns the first `max_count` blocks after `after_slot` on the chain of the held block
+    /// Returns the first `max_count` blocks after `after_slot` on the chain of the imported block
     /// `leaf_root`, oldest first. They start no earlier than the finalized block.
     pub fn get_branch(&self, leaf_root: Root, after_slot: Slot, max_count: usize) -> Vec<Root> {
         self.tree.get_branch(leaf_root, after_slot, max_count)
     }
 
     /// Returns a lookup for another thread. It yields `get_branch` after the newest of `known_roots` that
-    /// is on the chain of `leaf_root`, or `None` if that block is not held.
+    /// is on the chain of `leaf_root`, or `None` if that block is not imported.
     pub fn prepare_branch_lookup(
         &self,
         leaf_root: Root,
@@ -267,12 +269,12 @@ impl Chain {
         }
     }
 
-    /// Returns a held block that finalizes the finalized checkpoint, if the head's chain may not.
+    /// Returns an imported block that finalizes the finalized checkpoint, if the head's chain may not.
     pub fn get_finalizing_block(&self) -> Option<(Slot, Root)> {
         self.finalizing_block.1.filter(|_| self.finalizing_block.0 == self.get_finalized())
     }
 
-    /// Returns whether a held block finalizes `epoch` or a later one, or this node has.
+    /// Returns whether an imported block finalizes `epoch` or a later one, or this node has.
     pub fn has_finality_proof(&self, epoch: Epoch) -> bool {
         self.highest_finalized.epoch >= epoch
     }

@@ -1,6 +1,6 @@
 //! Block and payload import, states, fork choice and finality. No clock and no sockets.
 //!
-//! A block is *held* if it is the finalized block or a valid descendant, and *connected* if every
+//! A block is *imported* if it is the finalized block or a valid descendant, and *connected* if every
 //! payload that its chain builds on is stored. Fork choice counts only connected blocks.
 
 mod connection;
@@ -10,8 +10,8 @@ mod durability;
 mod endorsement;
 mod event;
 mod head;
-mod held_block;
 mod import;
+mod imported_block;
 mod light_client;
 pub mod limits;
 mod lookup;
@@ -78,7 +78,7 @@ pub struct Chain {
     damaged_blocks: BTreeSet<Root>,
     states: States,
     fork_choice: ForkChoice,
-    /// The highest checkpoint that a held block finalizes, connected or not.
+    /// The highest checkpoint that an imported block finalizes, connected or not.
     highest_finalized: Checkpoint,
     /// The last finalized checkpoint that the head's chain did not finalize, and a block that does.
     finalizing_block: (Checkpoint, Option<(Slot, Root)>),
@@ -136,7 +136,7 @@ impl Chain {
         &self.fork_choice
     }
 
-    /// Returns the keys of every held block and of every result of `get_shuffling`. Another node can
+    /// Returns the keys of every imported block and of every result of `get_shuffling`. Another node can
     /// know further ones, so an index beyond them proves no fault.
     pub fn get_registry(&self) -> &Arc<Registry> {
         &self.registry

@@ -9,11 +9,11 @@ use cassowary_types::{EnvelopeError, ProposerSlashing, Root};
 pub enum ImportOutcome {
     Imported,
     Known,
-    /// The block with this root is not held: a block's parent, or a payload's block.
+    /// The block with this root is not imported: a block's parent, or a payload's block.
     MissingParent(Root),
     /// The block's slot has not started.
     Future,
-    /// The message is not held, and its sender may be honest.
+    /// The message is dropped, and its sender may be honest.
     Ignored(IgnoreReason),
     /// No honest peer sends the message.
     Invalid(InvalidReason),
@@ -60,14 +60,14 @@ impl InvalidReason {
 pub struct BlockImport {
     pub root: Root,
     pub outcome: ImportOutcome,
-    /// Set for the second held block of one proposer and slot.
+    /// Set for the second imported block of one proposer and slot.
     pub equivocation: Option<Box<ProposerSlashing>>,
 }
 
 /// Only `Storage` is fatal. For the others, ignore the message that caused the lookup.
 #[derive(Debug, thiserror::Error)]
 pub enum LookupError {
-    #[error("block {0} is not held")]
+    #[error("block {0} is not imported")]
     UnknownBlock(Root),
     #[error("the state regeneration budget of this slot is used up")]
     RegenerationBudget,
@@ -111,7 +111,7 @@ impl From<ForkChoiceError> for LookupError {
     }
 }
 
-/// For a lookup that cannot fail on a consistent store: unbudgeted, and of a held block.
+/// For a lookup that cannot fail on a consistent store: unbudgeted, and of an imported block.
 impl From<LookupError> for StorageError {
     fn from(error: LookupError) -> Self {
         match error {

@@ -13,7 +13,7 @@ use cassowary_types::{
 
 use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, SyncMode};
 
-/// A payload that matches the bid of its held block.
+/// A payload that matches the bid of its imported block.
 #[derive(Debug)]
 pub struct VerifiedPayload {
     block_root: Root,
@@ -28,7 +28,7 @@ fn count_payload(outcome: &ImportOutcome) {
 }
 
 impl Chain {
-    /// Verifies the payload of a held block, and stores it. Fork choice counts it once it is durable.
+    /// Verifies the payload of an imported block, and stores it. Fork choice counts it once it is durable.
     pub fn import_payload(
         &mut self,
         envelope: &SignedExecutionPayloadEnvelope,
@@ -78,7 +78,7 @@ impl Chain {
         result.err().unwrap_or(ImportOutcome::Imported)
     }
 
-    /// Records that the payload of the held block `root` is stored durably.
+    /// Records that the payload of the imported block `root` is stored durably.
     pub(super) fn hold_payload(&mut self, root: Root) -> Result<(), StorageError> {
         self.tree.refresh_payload(root);
         if self.is_connected(root) {
@@ -87,7 +87,7 @@ impl Chain {
         Ok(())
     }
 
-    /// Returns the limit of the payload of a held block at `slot`. It is the same on every branch.
+    /// Returns the limit of the payload of an imported block at `slot`. It is the same on every branch.
     fn get_max_payload_bytes(&self, slot: Slot) -> u64 {
         let rules = *self.get_finalized_anchor().state.get_rules();
         self.config.schedule.advance_rules(rules, get_epoch(slot)).parameters.max_payload_bytes
@@ -115,7 +115,7 @@ impl Chain {
         Ok(bid)
     }
 
-    /// Returns `Imported` if the builder of a held block has signed `seal`. A sync of that block then begins, so
+    /// Returns `Imported` if the builder of an imported block has signed `seal`. A sync of that block then begins, so
     /// that the payload waits only for its own fsync.
     pub fn verify_seal(&self, seal: &SignedPayloadSeal) -> ImportOutcome {
         let found = self.find_bid_and_signer(seal.message.beacon_block_root, seal.message.slot);

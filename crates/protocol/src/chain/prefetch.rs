@@ -7,7 +7,7 @@ use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::Root;
 use cassowary_types::p2p::PeerId;
 
-use super::held_block::BlockDetails;
+use super::imported_block::BlockDetails;
 use super::limits::{MAX_PREFETCHES_PER_PEER, MAX_QUEUED_PREFETCHES};
 use super::{Chain, SyncMode};
 
@@ -16,13 +16,13 @@ pub(super) struct Prefetch {
     /// See `Chain::set_read_deferral`.
     is_enabled: bool,
     queued_roots: VecDeque<(PeerId, Root)>,
-    /// The details are `None` for a block that is not held or is unreadable.
+    /// The details are `None` for a block that is not imported or is unreadable.
     job_queue: JobQueue<Vec<(PeerId, Root, Option<BlockDetails>)>>,
 }
 
 impl Chain {
     /// Returns whether a lookup of `root` can read a file while the node has a head to report. The block
-    /// is then usually held, but a repair can have dropped it, and the table's Bloom filter can err.
+    /// is then usually imported, but a repair can have dropped it, and the table's Bloom filter can err.
     pub fn needs_read(&self, root: Root) -> bool {
         self.sync_mode != SyncMode::Inline
             && root != self.get_head().root

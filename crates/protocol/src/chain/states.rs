@@ -1,4 +1,4 @@
-//! The state of any held block: from the cache, or regenerated within a budget per slot.
+//! The state of any imported block: from the cache, or regenerated within a budget per slot.
 
 use std::sync::Arc;
 
@@ -68,7 +68,7 @@ pub struct States {
     pub is_fork_work: bool,
 }
 
-/// Returns whether the middle half of the `gap` slots before `slot` has no held block.
+/// Returns whether the middle half of the `gap` slots before `slot` has no imported block.
 fn is_outage(tree: &BlockTree, slot: Slot, gap: Slot) -> bool {
     tree.iter_from(slot - gap + gap / 4).next().is_none_or(|block| block.slot > slot - gap / 4)
 }
@@ -136,7 +136,7 @@ impl States {
         self.budgets.requested = self.full_budgets.requested.max(slot_count);
     }
 
-    /// Returns the post-state of the held block `root`, advanced to `slot` if that is later. Work
+    /// Returns the post-state of the imported block `root`, advanced to `slot` if that is later. Work
     /// that the budget interrupts is cached, so that a retry in the next slot continues it.
     pub fn load(
         &mut self,

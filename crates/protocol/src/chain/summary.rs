@@ -65,9 +65,9 @@ impl Chain {
         self.forget_damaged_payloads(first_slot)?;
         for root in including_roots {
             let block = self.store.read_required_record(root)?.block;
-            let held_block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
+            let imported_block = self.tree.get(root).ok_or(LookupError::UnknownBlock(root))?;
             self.fork_choice
-                .add_included_votes(root, &convert_included_votes(&held_block, &block))?;
+                .add_included_votes(root, &convert_included_votes(&imported_block, &block))?;
         }
         for root in Vec::from_iter(self.fork_choice.iter_live_blocks(first_slot).map(|it| it.root))
         {

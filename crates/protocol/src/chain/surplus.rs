@@ -45,7 +45,7 @@ pub struct Cost {
 }
 
 impl Chain {
-    /// Returns what the block `root` with `header`, whose parent is held, draws on, or the limit that refuses it.
+    /// Returns what the block `root` with `header`, whose parent is imported, draws on, or the limit that refuses it.
     pub(super) fn check_limits(
         &self,
         root: Root,

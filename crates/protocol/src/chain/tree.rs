@@ -1,4 +1,4 @@
-//! The held blocks: the finalized one and its valid descendants, connected or not. They are in the
+//! The imported blocks: the finalized one and its valid descendants, connected or not. They are in the
 //! store's table, which bounds their memory.
 
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ use cassowary_types::{
 };
 
 use super::contexts::Contexts;
-use super::held_block::{BlockDetails, BlockEntry, BranchContext, HeldBlock};
+use super::imported_block::{BlockDetails, BlockEntry, BranchContext, ImportedBlock};
 use super::limits::{MAX_PREFETCHED_HEADERS, MAX_RESIDENT_HEADERS};
 use super::recent_map::RecentMap;
 use super::spill::TableSpill;
@@ -66,8 +66,8 @@ impl BlockTree {
         let table = self.store.get_table();
         let is_cold = |key| {
             !self.recent_details.contains_key(&key)
-                && (table.needs_read(Column::HeldBlock, key)
-                    || table.has_key(Column::HeldBlock, key))
+                && (table.needs_read(Column::ImportedBlock, key)
+                    || table.has_key(Column::ImportedBlock, key))
         };
         (table.needs_read(Column::Slot, (0, root))
             || table.get(Column::Slot, (0, root)).is_some_and(|slot| is_cold((slot, root))))
@@ -107,7 +107,7 @@ impl BlockTree {
         self.counters
     }
 
-    /// Adds the latest block of the post-state `state`: the anchor, or a child of a held block.
+    /// Adds the latest block of the post-state `state`: the anchor, or a child of an imported block.
     pub fn insert(
         &mut self,
         state: &BeaconState,
@@ -118,7 +118,7 @@ impl BlockTree {
         self.hold_block(state.get_latest_block_root(), BlockDetails { header, bid }, context)
     }
 
-    /// Adds `block`, a child of a held block, with the bid `bid`.
+    /// Adds `block`, a child of an imported block, with the bid `bid`.
     pub fn insert_stalled(
         &mut self,
         block: StalledBlock,
@@ -157,10 +157,10 @@ impl BlockTree {
             has_full_child: false,
             connection_number: 0,
         };
-        table.insert(Column::HeldBlock, key, &entry);
+        table.insert(Column::ImportedBlock, key, &entry);
         if let Some(parent) = parent.filter(|_| has_full_parent) {
             let entry = BlockEntry { has_full_child: true, ..parent.entry };
-            table.insert(Column::HeldBlock, parent.get_key(), &entry);
+            table.insert(Column::ImportedBlock, parent.get_key(), &entry);
             self.refresh_payload(parent.root);
         }
         self.refresh_payload(root);
@@ -174,7 +174,7 @@ impl BlockTree {
     }
 
     /// Returns the `BlockEntry::skip_key` of a child of `parent`.
-    fn find_skip_key(&self, parent: HeldBlock) -> BlockKey {
+    fn find_skip_key(&self, parent: ImportedBlock) -> BlockKey {
         let (mut key, depth) = (parent.get_key(), (parent.entry.depth + 1) & parent.entry.depth);
         while let Some(block) = self.get_at(key).filter(|block| block.entry.depth > depth) {
             key = block.entry.skip_key;
@@ -183,7 +183,7 @@ impl BlockTree {
     }
 
     /// Returns whether fork choice has counted `block` since its last restart.
-    pub fn is_connected(&self, block: &HeldBlock) -> bool {
+    pub fn is_connected(&self, block: &ImportedBlock) -> bool {
         block.entry.connection_number == self.counters.connection_number
     }
 
@@ -191,7 +191,7 @@ impl BlockTree {
         let Some(block) = self.get(root) else { return };
         let entry =
             BlockEntry { connection_number: self.counters.connection_number, ..block.entry };
-        self.store.get_table().insert(Column::HeldBlock, block.get_key(), &entry);
+        self.store.get_table().insert(Column::ImportedBlock, block.get_key(), &entry);
     }
 
     /// Makes `anchor_root` the only connected block.
@@ -209,12 +209,12 @@ impl BlockTree {
         table.set_member(Column::NeededPayload, key, is_missing && block.entry.has_full_child);
     }
 
-    /// Yields the held blocks in `column` from `start_slot` on, parents before their children.
+    /// Yields the imported blocks in `column` from `start_slot` on, parents before their children.
     pub fn iter_column(
         &self,
         column: Column,
         start_slot: Slot,
-    ) -> impl DoubleEndedIterator<Item = HeldBlock<'_>> {
+    ) -> impl DoubleEndedIterator<Item = ImportedBlock<'_>> {
         self.store
             .get_table()
             .iter_keys(column, start_slot..Slot::MAX)
@@ -225,16 +225,16 @@ impl BlockTree {
         self.counters.block_count
     }
 
-    pub fn get(&self, root: Root) -> Option<HeldBlock<'_>> {
-        let (key, entry) = self.store.find_value(Column::HeldBlock, root)?;
-        Some(HeldBlock::new(key, entry, self))
+    pub fn get(&self, root: Root) -> Option<ImportedBlock<'_>> {
+        let (key, entry) = self.store.find_value(Column::ImportedBlock, root)?;
+        Some(ImportedBlock::new(key, entry, self))
     }
 
-    fn get_at(&self, key: BlockKey) -> Option<HeldBlock<'_>> {
-        Some(HeldBlock::new(key, self.store.get_table().get(Column::HeldBlock, key)?, self))
+    fn get_at(&self, key: BlockKey) -> Option<ImportedBlock<'_>> {
+        Some(ImportedBlock::new(key, self.store.get_table().get(Column::ImportedBlock, key)?, self))
     }
 
-    pub fn read_details(&self, block: &HeldBlock) -> Result<BlockDetails, StorageError> {
+    pub fn read_details(&self, block: &ImportedBlock) -> Result<BlockDetails, StorageError> {
         let details = self.recent_details.get(&block.get_key()).copied();
         if let Some(details) = details.or_else(|| self.prefetched.get(&block.root).flatten()) {
             return Ok(details);
@@ -254,12 +254,12 @@ impl BlockTree {
     }
 
     /// Returns `None` for the oldest block.
-    pub fn get_parent(&self, block: &HeldBlock) -> Option<HeldBlock<'_>> {
+    pub fn get_parent(&self, block: &ImportedBlock) -> Option<ImportedBlock<'_>> {
         self.get_at(block.entry.parent_key).filter(|_| block.entry.depth > 0)
     }
 
     /// Returns what fork choice needs of `block`, which is not the oldest one.
-    pub fn to_fork_choice_block(&self, block: &HeldBlock) -> fork_choice::Block {
+    pub fn to_fork_choice_block(&self, block: &ImportedBlock) -> fork_choice::Block {
         let context = block.get_context();
         fork_choice::Block {
             root: block.root,
@@ -272,30 +272,33 @@ impl BlockTree {
         }
     }
 
-    /// Yields the held blocks from `start_slot` on, parents before their children.
-    pub fn iter_from(&self, start_slot: Slot) -> impl DoubleEndedIterator<Item = HeldBlock<'_>> {
-        self.iter_column(Column::HeldBlock, start_slot)
+    /// Yields the imported blocks from `start_slot` on, parents before their children.
+    pub fn iter_from(
+        &self,
+        start_slot: Slot,
+    ) -> impl DoubleEndedIterator<Item = ImportedBlock<'_>> {
+        self.iter_column(Column::ImportedBlock, start_slot)
     }
 
-    /// Yields the block `root` and its held ancestors, newest first.
-    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = HeldBlock<'_>> {
+    /// Yields the block `root` and its imported ancestors, newest first.
+    pub fn iter_ancestors(&self, root: Root) -> impl Iterator<Item = ImportedBlock<'_>> {
         std::iter::successors(self.get(root), |block| self.get_parent(block))
     }
 
-    /// Returns the last held block at or before `slot` on the chain of `root`.
-    pub fn get_ancestor(&self, root: Root, slot: Slot) -> Option<HeldBlock<'_>> {
+    /// Returns the last imported block at or before `slot` on the chain of `root`.
+    pub fn get_ancestor(&self, root: Root, slot: Slot) -> Option<ImportedBlock<'_>> {
         self.find_ancestor(root, |block| block.slot <= slot)
     }
 
     /// Returns the child of `root` on the chain of `leaf_root`.
-    pub fn get_child_on_branch(&self, root: Root, leaf_root: Root) -> Option<HeldBlock<'_>> {
+    pub fn get_child_on_branch(&self, root: Root, leaf_root: Root) -> Option<ImportedBlock<'_>> {
         let depth = self.get(root)?.entry.depth;
         self.find_ancestor(leaf_root, |block| block.entry.depth <= depth + 1)
             .filter(|child| self.get_parent(child).is_some_and(|parent| parent.root == root))
     }
 
     /// Returns the newest block that is an ancestor of both `root` and `other_root`, or one of them.
-    pub fn find_common_ancestor(&self, root: Root, other_root: Root) -> Option<HeldBlock<'_>> {
+    pub fn find_common_ancestor(&self, root: Root, other_root: Root) -> Option<ImportedBlock<'_>> {
         self.find_ancestor(root, |block| {
             let other_block = self.get_ancestor(other_root, block.slot);
             other_block.is_some_and(|other_block| other_block.root == block.root)
@@ -304,7 +307,7 @@ impl BlockTree {
 
     /// Returns up to `max_count` blocks after `after_slot` on the chain of `leaf_root`, oldest first.
     pub fn get_branch(&self, leaf_root: Root, after_slot: Slot, max_count: usize) -> Vec<Root> {
-        let get_depth = |block: &HeldBlock| block.entry.depth as usize;
+        let get_depth = |block: &ImportedBlock| block.entry.depth as usize;
         // A reader's `counters` can be older than the table.
         let first_depth = self.get_ancestor(leaf_root, after_slot).map_or_else(
             || {
@@ -325,10 +328,10 @@ impl BlockTree {
         roots
     }
 
-    /// Removes the ancestors of the held block `root`, after the store has removed the orphans.
+    /// Removes the ancestors of the imported block `root`, after the store has removed the orphans.
     pub fn remove_ancestors(&mut self, root: Root) {
-        let Some(HeldBlock { slot, entry, .. }) = self.get(root) else { return };
-        for column in [Column::HeldBlock, Column::MissingPayload, Column::NeededPayload] {
+        let Some(ImportedBlock { slot, entry, .. }) = self.get(root) else { return };
+        for column in [Column::ImportedBlock, Column::MissingPayload, Column::NeededPayload] {
             self.store.get_table().remove_before(column, slot);
         }
         self.contexts.remove_before(get_start_slot(get_epoch(slot)));
@@ -342,8 +345,8 @@ impl BlockTree {
     fn find_ancestor(
         &self,
         root: Root,
-        is_match: impl Fn(&HeldBlock) -> bool,
-    ) -> Option<HeldBlock<'_>> {
+        is_match: impl Fn(&ImportedBlock) -> bool,
+    ) -> Option<ImportedBlock<'_>> {
         let mut block = self.get(root)?;
         while !is_match(&block) {
             let skip_block = self.get_at(block.entry.skip_key).filter(|it| it.slot < block.slot);

@@ -42,7 +42,7 @@ pub fn convert_vote<'a>(attestation: &'a Attestation, shuffling: &Shuffling) -> 
     Vote::from_attestation(attestation, Arc::new(committee))
 }
 
-/// Returns a fork choice that holds only the held block of `checkpoint`.
+/// Returns a fork choice that holds only the imported block of `checkpoint`.
 pub fn start_fork_choice(
     tree: &BlockTree,
     checkpoint: Checkpoint,
@@ -59,8 +59,8 @@ pub fn start_fork_choice(
     Ok(ForkChoice::with_spill(Default::default(), anchor, Some(spill_options))?)
 }
 
-/// Returns the weights of the justified `checkpoint`. Its block is held unless finality conflicts,
-/// in which case fork choice starts at the finalized block, the oldest held one.
+/// Returns the weights of the justified `checkpoint`. Its block is imported unless finality conflicts,
+/// in which case fork choice starts at the finalized block, the oldest imported one.
 pub fn load_weights(
     states: &mut States,
     tree: &BlockTree,
@@ -73,14 +73,14 @@ pub fn load_weights(
 }
 
 impl Chain {
-    /// Adds a verified vote for a held block. A full vote counts once the payload is stored.
+    /// Adds a verified vote for an imported block. A full vote counts once the payload is stored.
     pub fn add_vote(&mut self, attestation: &Attestation) -> Result<(), LookupError> {
         let root = attestation.data.beacon_block_root;
         let shuffling = self.get_shuffling(root, get_epoch(attestation.data.slot))?;
         self.insert_vote(attestation, &shuffling)
     }
 
-    /// Returns the signers of a verified vote for a held block that could change a head or a digest. A
+    /// Returns the signers of a verified vote for an imported block that could change a head or a digest. A
     /// signer has one limit for its eligible votes and one for the others.
     pub(crate) fn find_unsaturated_signers(
         &self,
@@ -117,7 +117,7 @@ impl Chain {
         self.fork_choice.drop_waiting_votes(slot);
     }
 
-    /// Adds a verified PTC vote for a held block.
+    /// Adds a verified PTC vote for an imported block.
     pub fn add_ptc_vote(&mut self, attestation: &PayloadAttestation) {
         let (data, seat_bits) = (attestation.data, attestation.aggregation_bits.as_slice());
         if self.has_block(data.beacon_block_root) {
@@ -155,16 +155,16 @@ impl Chain {
         let (omitted_count, mut blocks) = self.fork_choice.dump_newest_blocks(max_count, load)?;
         // Fork choice has placeholders in these fields of its anchor.
         if let Some(BlockWeights { block, .. }) = blocks.first_mut()
-            && let Some(held_block) =
+            && let Some(imported_block) =
                 self.tree.get(block.root).filter(|_| block.parent_root.is_zero())
         {
             block.parent_root = self.store.get_slot_and_parent(block.root).unwrap_or_default().1;
-            block.finalized = held_block.get_context().finalized;
+            block.finalized = imported_block.get_context().finalized;
         }
         Ok((omitted_count, blocks))
     }
 
-    /// Replaces fork choice with one that starts at the held block of `checkpoint`. The payloads before
+    /// Replaces fork choice with one that starts at the imported block of `checkpoint`. The payloads before
     /// that block are no longer needed.
     pub(super) fn restart_fork_choice(
         &mut self,

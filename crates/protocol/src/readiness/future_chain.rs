@@ -66,7 +66,7 @@ fn decode_newest_first(blocks: &[impl AsRef<[u8]>]) -> impl Iterator<Item = Sign
 }
 
 /// Returns the slot and root of the newest of the encoded `blocks` that a majority of the sync committee has
-/// signed. They need not extend a held block. It costs one signature verification at most.
+/// signed. They need not extend an imported block. It costs one signature verification at most.
 pub fn find_majority_block(chain: &Chain, blocks: &[impl AsRef<[u8]>]) -> Option<(Slot, Root)> {
     let mut newest_first = decode_newest_first(blocks);
     let (child, parent) = (newest_first.find(has_sync_majority)?, newest_first.next()?);

@@ -45,7 +45,7 @@ pub enum WaitReason {
     PeerSearch,
     /// The head's chain does not contain the finality floor, or has not justified it.
     FinalityFloor(Checkpoint),
-    /// No held block finalizes the floor, since the one that did is lost. The validators sign.
+    /// No imported block finalizes the floor, since the one that did is lost. The validators sign.
     UnprovenFloor(Checkpoint),
     /// The node can have reported a newer head, or the finality that the next block will record. Its
     /// validators already sign, since that block may be theirs.

@@ -19,7 +19,7 @@ fn has_reached(chain: &Chain, checkpoint: Checkpoint) -> bool {
         || chain.get_checkpoint(chain.get_head().root, checkpoint.epoch) == Some(checkpoint)
 }
 
-/// Returns the head and the newest held block, which may still lack payloads, with their slots.
+/// Returns the head and the newest imported block, which may still lack payloads, with their slots.
 fn get_tips(chain: &Chain) -> [(Slot, Root); 2] {
     let head = (chain.get_head().slot, chain.get_head().root);
     [head, chain.iter_blocks(0).next_back().unwrap_or(head)]
@@ -286,7 +286,7 @@ impl Wait {
             return;
         }
         presence.iter().for_each(|(_, signers)| self.evidence.add_signers(chain, signers));
-        // Vote repair is paused, and no held block can have brought the votes of its own slot or a later one.
+        // Vote repair is paused, and no imported block can have brought the votes of its own slot or a later one.
         let first_live_slot = if self.needs_live_votes() { get_tips(chain)[1].0 } else { 0 };
         let is_counted = |chain: &Chain, slot, root| {
             slot >= first_live_slot && is_evidence(chain, start_slot, slot, root)

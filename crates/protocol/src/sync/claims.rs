@@ -50,7 +50,7 @@ pub struct PeerClaims {
     failed_classes: BTreeSet<FetchClass>,
     /// Blocks other than the head, newest claim first. The slot is `Slot::MAX` if it is unknown.
     block_targets: Vec<Leaf>,
-    /// The last held block that the peer has delivered, by `FetchClass`.
+    /// The last imported block that the peer has delivered, by `FetchClass`.
     last_blocks: [Option<Leaf>; FetchClass::ALL.len()],
     /// Whether its last finalized blocks did not continue those of another peer.
     is_on_other_chain: bool,
@@ -101,7 +101,7 @@ impl PeerClaims {
         }
     }
 
-    /// Returns whether every block of the peer's status is held, and it may have further leaves.
+    /// Returns whether every block of the peer's status is imported, and it may have further leaves.
     pub fn needs_leaf_page(&self, chain: &Chain) -> bool {
         self.status.has_full_leaf_list()
             && !self.block_targets.iter().any(|target| is_missing(*target, chain))
@@ -112,7 +112,7 @@ impl PeerClaims {
         self.failed_classes.remove(&FetchClass::OtherPayloads);
     }
 
-    /// Records the last held block of a response. Returns whether it is later than the one before.
+    /// Records the last imported block of a response. Returns whether it is later than the one before.
     pub fn record_last_block(&mut self, class: FetchClass, block: Leaf) -> bool {
         if class == FetchClass::HeadBlocks {
             self.is_on_other_chain = false;
@@ -277,7 +277,7 @@ impl PeerClaims {
         }))
     }
 
-    /// Names held blocks densely from the target's slot and sparsely towards the finalized block.
+    /// Names imported blocks densely from the target's slot and sparsely towards the finalized block.
     /// The server starts after the newest that is on the target's chain, so a gap is sent again.
     fn build_blocks_request(&self, target: Leaf, query: &Query, chain: &Chain) -> FetchRequest {
         let (head, leaves) = (chain.get_head(), chain.get_leaves(MAX_KNOWN_LEAF_COUNT));

@@ -41,9 +41,9 @@ impl Sync {
     /// Returns the slot of a block that this node cannot obtain, and that may be of the majority's chain.
     ///
     /// A block that over half of the sync committee has signed must be over an epoch after `signed_slot`, that of
-    /// the newest such held block, so that a replayed orphan does not count. After a period, the majority's chain can
+    /// the newest such imported block, so that a replayed orphan does not count. After a period, the majority's chain can
     /// have another committee, and a minority can have drawn most seats of its own. Any proposer's block therefore
-    /// counts a period after `voted_slot`, when over half of the stake last voted for held blocks.
+    /// counts a period after `voted_slot`, when over half of the stake last voted for imported blocks.
     pub fn find_unreachable_slot(
         &self,
         chain: &Chain,
@@ -103,7 +103,7 @@ impl Sync {
     ) -> bool {
         let is_refused = match failure {
             Failure::Request(RequestError::Refused(refusal)) if *refusal != Refusal::Busy => true,
-            Failure::Empty | Failure::BlockNotHeld => false,
+            Failure::Empty | Failure::BlockNotImported => false,
             _ => return false,
         };
         let is_probe = self.is_probe(fetch);

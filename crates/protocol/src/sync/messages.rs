@@ -49,7 +49,7 @@ pub struct Status {
     /// The head, a block that proves `finalized` if the head's chain does not, and the newest blocks
     /// without a child. An answer can end with a page of older ones.
     pub leaves: Vec<Leaf>,
-    /// `get_short_id` of the newest held blocks whose payload is not stored.
+    /// `get_short_id` of the newest imported blocks whose payload is not stored.
     pub missing_payloads: Vec<u64>,
     pub votes: Vec<VoteSummary>,
 }

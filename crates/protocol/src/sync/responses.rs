@@ -26,9 +26,9 @@ pub(super) enum Failure {
     Request(RequestError),
     /// The response has no item.
     Empty,
-    /// An honest peer can have sent it: the block is not due, extends no held block, or exceeds a
+    /// An honest peer can have sent it: the block is not due, extends no imported block, or exceeds a
     /// limit of the chain.
-    BlockNotHeld,
+    BlockNotImported,
     Invalid(String),
     /// The result says nothing about the peer's claims.
     Obsolete,
@@ -255,7 +255,7 @@ impl Sync {
                 self.block_responses.remove(index)
         {
             // The votes that endorse a response's last blocks are in the next one.
-            let is_truncated = matches!(result, Err(Failure::BlockNotHeld)) && new_count > 0;
+            let is_truncated = matches!(result, Err(Failure::BlockNotImported)) && new_count > 0;
             let result = if is_truncated { Ok(()) } else { result }.and_then(|()| {
                 let last_block = last_block.ok_or(Failure::Empty)?;
                 let claims = self.claims.get_mut(&fetch.peer);
@@ -266,7 +266,7 @@ impl Sync {
                 let is_progress = new_count > 0
                     || has_advanced
                     || (is_complete && importer.chain.has_block(last_block.root));
-                is_progress.then_some(new_count).ok_or(Failure::BlockNotHeld)
+                is_progress.then_some(new_count).ok_or(Failure::BlockNotImported)
             });
             if is_truncated || (result.is_err() && !self.is_probe(&fetch)) {
                 self.last_blocks[fetch.class as usize] = None;
@@ -283,7 +283,7 @@ impl Sync {
         Ok(())
     }
 
-    /// Drops the queued responses of `class`, unless the first extends a held block. They were requested
+    /// Drops the queued responses of `class`, unless the first extends an imported block. They were requested
     /// after the blocks of one that has failed, so their peers have made no false claim.
     fn discard_continuations(&mut self, class: FetchClass, chain: &Chain, now: Timestamp) {
         let is_in_class = |response: &BlockResponse| response.fetch.class == class;
@@ -311,7 +311,7 @@ impl Sync {
         tracing::trace!(%peer, ?class, ?result, "a fetch ended");
         let failure = result.as_ref().err().map(|failure| match failure {
             Failure::Request(error) => download::Failure::from(*error),
-            Failure::Empty | Failure::BlockNotHeld => download::Failure::Unavailable,
+            Failure::Empty | Failure::BlockNotImported => download::Failure::Unavailable,
             Failure::Invalid(_) => download::Failure::NoResponse,
             Failure::Obsolete | Failure::Storage(_) => download::Failure::Obsolete,
         });
@@ -388,7 +388,10 @@ impl Sync {
                 let reason = format!("did not deliver the {} of its status", subject.get_name());
                 context.report_peer(peer, Offense::BrokenClaim, reason);
             }
-            Failure::Request(_) | Failure::Empty | Failure::BlockNotHeld | Failure::Obsolete => {}
+            Failure::Request(_)
+            | Failure::Empty
+            | Failure::BlockNotImported
+            | Failure::Obsolete => {}
         }
         Ok(())
     }
@@ -452,7 +455,7 @@ impl BlockResponse {
             let finalized = importer.chain.get_fork_choice().get_finalized();
             is_past_finality |= slot > get_start_slot(finalized.epoch);
             if is_past_finality && !importer.chain.has_block(import.root) {
-                return Err(Failure::BlockNotHeld);
+                return Err(Failure::BlockNotImported);
             }
             self.last_block = Some(Leaf { slot, root: import.root });
         }

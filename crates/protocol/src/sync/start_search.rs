@@ -1,4 +1,4 @@
-//! Finds a slot from which one peer serves finalized blocks that extend a held block.
+//! Finds a slot from which one peer serves finalized blocks that extend an imported block.
 //!
 //! A request normally starts after this node's finalized block. A peer that has joined later refuses
 //! it, and a request that starts after the last common block yields blocks without a parent. Neither

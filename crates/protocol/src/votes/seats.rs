@@ -69,7 +69,7 @@ fn insert_aggregate<Message: Ord>(
     }
 }
 
-/// Holds at most two groups per held block, because the data names a block and one flag.
+/// Holds at most two groups per imported block, because the data names a block and one flag.
 #[derive(Debug, Default)]
 pub struct PtcPool {
     slots: BTreeMap<Slot, SlotGroups<PayloadAttestationData>>,
@@ -136,7 +136,7 @@ impl PtcPool {
     }
 }
 
-/// Returns whether the chains of the head and of the held block `root` have one sync committee in
+/// Returns whether the chains of the head and of the imported block `root` have one sync committee in
 /// `slot`. The blocks before the previous period select it.
 fn has_head_sync_committee(chain: &Chain, root: Root, slot: Slot) -> bool {
     let selection_slot = (get_period(slot).saturating_sub(1) * SLOTS_PER_PERIOD).saturating_sub(1);

@@ -145,7 +145,7 @@ impl ChainStore {
     /// Lists the durable state file of `root`, unless finality has passed the block: `reclaim_space`
     /// may then have removed it.
     pub(super) fn index_state(&self, root: Root) {
-        if let Some(key) = self.find_held_key(root) {
+        if let Some(key) = self.find_imported_key(root) {
             self.get_table().set_member(Column::State, key, true);
         }
     }

@@ -22,7 +22,7 @@ const STORE_COLUMNS: [Column; 5] =
     [Column::Block, Column::Children, Column::Leaf, Column::Payload, Column::State];
 /// The chain's columns from which the store removes the blocks that it drops as orphans.
 pub const CHAIN_BLOCK_COLUMNS: [Column; 4] =
-    [Column::HeldBlock, Column::MissingPayload, Column::NeededPayload, Column::Context];
+    [Column::ImportedBlock, Column::MissingPayload, Column::NeededPayload, Column::Context];
 
 #[derive(Clone, Copy, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct Entry {

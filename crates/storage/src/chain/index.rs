@@ -108,7 +108,7 @@ impl ChainStore {
     }
 
     /// Returns the key of `root` if it is the finalized block or a stored unfinalized one.
-    pub(super) fn find_held_key(&self, root: Root) -> Option<BlockKey> {
+    pub(super) fn find_imported_key(&self, root: Root) -> Option<BlockKey> {
         let key = self.0.blocks.find_key(Column::Block, root)?;
         (key.0.saturating_add(1) >= self.0.index.read().first_unfinalized_slot).then_some(key)
     }
@@ -147,7 +147,7 @@ impl ChainStore {
         let end_slot = before_slot.min(base_key.map_or(0, |(slot, _)| slot + 1));
         if let Some((first_slot, _)) = self.iter_finalized(0..end_slot).next_back() {
             self.0.blocks.remove_before(first_slot);
-            // A held block can have the `Column::Context` of an earlier one in its epoch.
+            // An imported block can have the `Column::Context` of an earlier one in its epoch.
             let mut index = self.0.index.write();
             if self.get_table().drop_runs_before(get_start_slot(get_epoch(first_slot))) {
                 index.summary_files = None;

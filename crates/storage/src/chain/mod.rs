@@ -234,9 +234,9 @@ impl ChainStore {
                     .as_ref()
                     .is_none_or(|files| !list_copies(files.number).contains(&number))
         };
-        // This needs no lock against `add_state`, which accepts only held blocks.
+        // This needs no lock against `add_state`, which accepts only imported blocks.
         let is_unused_state = |root| {
-            let is_unused = || self.find_held_key(root).is_none() && !self.has_state(root);
+            let is_unused = || self.find_imported_key(root).is_none() && !self.has_state(root);
             self.check_lookup(is_unused).unwrap_or(false)
         };
         let (mut segment_file_count, mut state_count) = (0u32, 0);

@@ -73,7 +73,7 @@ impl ChainStore {
         };
         let result = match read(&self.0.payloads, slot, root) {
             // The history deletes only payloads before the finalized block.
-            Ok(None) if self.find_held_key(root).is_some() => {
+            Ok(None) if self.find_imported_key(root).is_some() => {
                 Err(describe_damage(&format!("the payload of block {root}"), "it is missing"))
             }
             result => result,

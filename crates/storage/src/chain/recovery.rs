@@ -182,7 +182,7 @@ impl ChainStore {
         let later_blocks = summary.iter().flat_map(|it| it.later_blocks.iter().copied());
         for key in table.iter_keys(column, 0..Slot::MAX).chain(later_blocks) {
             if table.has_key(Column::Block, key)
-                && self.find_stored_payload(key, self.find_held_key(key.1).is_some())?
+                && self.find_stored_payload(key, self.find_imported_key(key.1).is_some())?
             {
                 later_payloads.extend(summary.as_ref().map(|_| key.1));
             }

@@ -120,15 +120,15 @@ fn lookups_match_the_states_of_the_branch() {
     let blocks: Vec<_> = (1..=70).map(|index| build_at(&mut builder, index * 3)).collect();
     node.import_batch(&blocks);
     let finalized = node.chain.get_finalized();
-    let (tip, held_blocks) = (&blocks[69], &blocks[(finalized.epoch * 32 / 3 - 1) as usize..]);
-    assert_eq!(held_blocks[0].root, finalized.root);
+    let (tip, imported_blocks) = (&blocks[69], &blocks[(finalized.epoch * 32 / 3 - 1) as usize..]);
+    assert_eq!(imported_blocks[0].root, finalized.root);
     for slot in 0..220 {
         assert_eq!(node.chain.get_ancestor(tip.root, slot), tip.state.get_block_root(slot));
-        let later_blocks = held_blocks.iter().filter(|built| built.header.slot > slot);
+        let later_blocks = imported_blocks.iter().filter(|built| built.header.slot > slot);
         let expected_roots: Vec<_> = later_blocks.take(5).map(|built| built.root).collect();
         assert_eq!(node.chain.get_branch(tip.root, slot, 5), expected_roots);
     }
-    for built in held_blocks {
+    for built in imported_blocks {
         node.chain.precompute(built.header.slot).unwrap();
         assert_eq!(*node.chain.get_ptc(built.root).unwrap(), *built.state.get_ptc());
         for slot in [built.header.slot, built.header.slot + 70] {

@@ -23,7 +23,7 @@ pub enum Column {
     /// By root alone, under slot 0: the detached records that need this block.
     Detached,
     /// This and the later columns belong to the chain, which describes their values.
-    HeldBlock,
+    ImportedBlock,
     MissingPayload,
     NeededPayload,
     Context,
@@ -36,8 +36,8 @@ pub enum Column {
 impl Column {
     pub(super) const COUNT: usize = Self::Spill as usize + 1;
     /// The columns that belong to the chain.
-    pub(super) const CHAIN: [Self; Self::COUNT - Self::HeldBlock as usize] = [
-        Self::HeldBlock,
+    pub(super) const CHAIN: [Self; Self::COUNT - Self::ImportedBlock as usize] = [
+        Self::ImportedBlock,
         Self::MissingPayload,
         Self::NeededPayload,
         Self::Context,

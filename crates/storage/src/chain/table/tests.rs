@@ -111,7 +111,7 @@ fn tombstones_at_the_start_of_a_column_are_visited_once() {
 
 #[test]
 fn unbounded_iterations_see_every_key_after_removals_insertions_and_a_revert() {
-    const COLUMN: Column = Column::HeldBlock;
+    const COLUMN: Column = Column::ImportedBlock;
     let (table, mut rng) = (create_table(&Arc::default()), StdRng::seed_from_u64(1));
     let (mut expected, mut flushed) = (std::collections::BTreeSet::new(), None);
     for step in 0..20_000 {

@@ -295,7 +295,7 @@ impl MessageSource {
                 ..BlockOptions::default()
             };
             let built = self.builder.fork_at(parent.clone()).build_block(&options).ok()?;
-            // Held blocks are announced and served, which exempts them from the limits of gossip.
+            // Imported blocks are announced and served, which exempts them from the limits of gossip.
             chain.import_block(built.block.clone(), current_slot, true).ok()?;
             if block_count > 1 {
                 batch.extend(self.build_votes(&built.state, slot, false)?.pop());

@@ -1,4 +1,4 @@
-//! What lookups need of one held block.
+//! What lookups need of one imported block.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ pub struct BranchContext {
     pub justified: Checkpoint,
     pub unrealized_justified: Checkpoint,
     pub finalized: Checkpoint,
-    /// The header of `finalized`. Unknown for a block that the node never held.
+    /// The header of `finalized`. Unknown for a block that the node never imported.
     pub finalized_header: Option<Arc<BeaconBlockHeader>>,
     /// Of the block's epoch and the adjacent ones.
     pub shufflings: Arc<[Shuffling]>,
@@ -28,7 +28,7 @@ pub struct BlockDetails {
     pub bid: ExecutionPayloadBid,
 }
 
-/// A value of `Column::HeldBlock`.
+/// A value of `Column::ImportedBlock`.
 #[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct BlockEntry {
     pub proposer_index: u32,
@@ -37,7 +37,7 @@ pub struct BlockEntry {
     /// The block at depth 0 is its own parent.
     pub parent_key: BlockKey,
     /// The ancestor at `depth` without its lowest set bit, which makes ancestor lookups
-    /// polylogarithmic. If that one is finalized, it can be any ancestor that is no longer held.
+    /// polylogarithmic. If that one is finalized, it can be any ancestor that has been pruned.
     pub skip_key: BlockKey,
     /// The ancestors that the tree has held.
     pub depth: u32,
@@ -48,7 +48,7 @@ pub struct BlockEntry {
 }
 
 #[derive(Clone, Copy)]
-pub struct HeldBlock<'a> {
+pub struct ImportedBlock<'a> {
     pub root: Root,
     pub slot: Slot,
     pub proposer_index: u64,
@@ -61,7 +61,7 @@ impl BranchContext {
     /// Returns the context of the post-state `state`, or `None` if it is that of `parent`.
     pub fn derive(
         state: &BeaconState,
-        parent: Option<HeldBlock>,
+        parent: Option<ImportedBlock>,
         finalized_header: Option<Arc<BeaconBlockHeader>>,
     ) -> Result<Option<Self>, StateError> {
         let epoch = state.get_epoch();
@@ -86,7 +86,7 @@ impl BranchContext {
     }
 }
 
-impl<'a> HeldBlock<'a> {
+impl<'a> ImportedBlock<'a> {
     pub fn new((slot, root): BlockKey, entry: BlockEntry, tree: &'a BlockTree) -> Self {
         let parent_status =
             if entry.has_full_parent { PayloadStatus::Full } else { PayloadStatus::Empty };
@@ -98,7 +98,7 @@ impl<'a> HeldBlock<'a> {
     }
 
     pub fn get_context(&self) -> Arc<BranchContext> {
-        self.tree.contexts.get(self.entry.context_key).expect("a held block has a context")
+        self.tree.contexts.get(self.entry.context_key).expect("an imported block has a context")
     }
 
     pub fn get_shuffling(&self, epoch: Epoch) -> Option<Shuffling> {
