@@ -12,14 +12,10 @@ mod key_sums;
 mod limits;
 mod local_signatures;
 mod nomination;
-#[cfg(test)]
-mod order_tests;
 mod outcome;
 mod overflow;
 mod packing;
 mod presence;
-#[cfg(test)]
-mod presence_tests;
 mod rank;
 mod repair;
 mod samples;
@@ -27,8 +23,6 @@ mod seats;
 mod slasher;
 mod slashings;
 mod subnet;
-#[cfg(test)]
-mod sync_vote_tests;
 #[cfg(test)]
 pub(crate) mod tests;
 mod verify;

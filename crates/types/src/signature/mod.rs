@@ -4,8 +4,6 @@ mod batch;
 mod bls;
 mod bls_batch;
 mod cache;
-#[cfg(test)]
-mod cache_tests;
 mod curve;
 mod key_hint;
 #[cfg(target_arch = "x86_64")]

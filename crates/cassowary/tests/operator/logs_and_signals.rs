@@ -1,7 +1,5 @@
 //! What a process writes to standard error, and how it takes signals and a blocked log.
 
-#![allow(clippy::unwrap_used)]
-
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;

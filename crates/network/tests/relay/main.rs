@@ -1,13 +1,9 @@
 //! Tests of the relay on virtual time.
 #![allow(clippy::unwrap_used)]
 
-#[path = "relay/collection.rs"]
 mod collection;
-#[path = "models/relay.rs"]
 mod model;
-#[path = "relay/stripes.rs"]
 mod stripes;
-#[path = "models/workload.rs"]
 mod workload;
 
 use std::time::Duration;

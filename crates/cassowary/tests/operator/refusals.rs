@@ -1,7 +1,5 @@
 //! A node process that must not start names the cause and leaves the data directory as it was.
 
-#![allow(clippy::unwrap_used)]
-
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};

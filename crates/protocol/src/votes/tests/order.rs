@@ -6,9 +6,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::limits::MAX_SLOT_VOTE_BYTES;
-use super::tests::{Fixture, sign_vote};
-use super::*;
+use super::{Fixture, sign_vote};
+use crate::votes::limits::MAX_SLOT_VOTE_BYTES;
+use crate::votes::*;
 
 /// Repairs `slot` in both directions with one response each.
 fn exchange_votes(nodes: &mut [Fixture; 2], slot: Slot) {

@@ -5,10 +5,10 @@ use std::ops::Range;
 use cassowary_state::{ChainBuilder, GenesisOptions};
 use cassowary_types::{PositionSet, Root};
 
-use super::GossipOutcome::{Accept, Ignore, Reject};
-use super::limits::MAX_SPARSE_PRESENCE_MESSAGES;
-use super::tests::open_chain;
-use super::*;
+use super::open_chain;
+use crate::votes::GossipOutcome::{Accept, Ignore, Reject};
+use crate::votes::limits::MAX_SPARSE_PRESENCE_MESSAGES;
+use crate::votes::*;
 
 const DATA: PresenceData = PresenceData {
     slot: 10,

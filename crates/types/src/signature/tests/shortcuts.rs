@@ -2,8 +2,8 @@
 
 use blst::min_pk as curve;
 
-use super::*;
 use crate::hash::hash_parts;
+use crate::signature::*;
 
 const SCHEME: SignatureScheme = SignatureScheme::Bls;
 

@@ -1,5 +1,9 @@
 //! Gossip rules, slashing detection, repair and packing on one node.
 
+mod order;
+mod presence_gossip;
+mod sync_committees;
+
 use std::ops::Range;
 use std::sync::Arc;
 

@@ -1,3 +1,5 @@
+mod shortcuts;
+
 use alloy_primitives::hex;
 
 use super::*;

@@ -1,7 +1,5 @@
 //! `cassowary fork-choice replay`, run as a process.
 
-#![allow(clippy::unwrap_used, reason = "test helpers")]
-
 use std::path::Path;
 use std::process::{Command, Output};
 

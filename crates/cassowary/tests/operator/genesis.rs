@@ -1,7 +1,5 @@
 //! `cassowary genesis` as a process.
 
-#![allow(clippy::unwrap_used)]
-
 use std::path::Path;
 use std::process::{Command, Output};
 

@@ -4,8 +4,8 @@ use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_types::Domain;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 
-use super::tests::{open_chain, sign_sync_vote};
-use super::*;
+use super::{open_chain, sign_sync_vote};
+use crate::votes::*;
 
 const VOTE_SLOT: Slot = 2 * SLOTS_PER_PERIOD;
 
