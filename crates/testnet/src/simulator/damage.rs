@@ -9,7 +9,8 @@ use cassowary_types::{Root, Slot};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::host::{Disks, World};
+use super::disks::Disks;
+use super::host::World;
 use super::scenario::{DiskKind, HostIndex};
 
 const TRUNCATION_PERCENT: u32 = 30;

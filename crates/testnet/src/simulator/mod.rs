@@ -6,6 +6,7 @@ mod builder;
 mod checker;
 mod core_driver;
 mod damage;
+mod disks;
 mod endpoint;
 mod false_status;
 mod family;

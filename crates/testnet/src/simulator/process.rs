@@ -29,9 +29,9 @@ use cassowary_types::{
 
 use super::checker::Checker;
 use super::core_driver::CoreDriver;
+use super::disks::Disks;
 use super::false_status::FalseStatus;
 use super::fixture::{Fixture, KEY_SEED};
-use super::host::Disks;
 use super::network::{Input, Network};
 use super::report::Counters;
 

@@ -1,16 +1,17 @@
 //! A machine: its disks, its clock and its process, and the faults that happen to them.
 
+mod start;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
-use cassowary_network::peers::StoredPeer;
 use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_protocol::{Node, Readiness, WaitReason};
 use cassowary_storage::{
-    BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, Machine, ManualBootClock,
-    MemoryDisk, Retention, RetentionOptions, ShareOption,
+    BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk, Retention,
+    RetentionOptions, ShareOption,
 };
 use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
 use cassowary_types::share::{Share, ShareRecord};
@@ -22,6 +23,7 @@ use rand::RngExt;
 use super::checker::Checker;
 use super::core_driver::CoreDriver;
 use super::damage::damage_random_file;
+use super::disks::{Disks, read_files};
 use super::endpoint::create_core_config;
 use super::fixture::{Fixture, KEY_SEED};
 use super::forger::serve_forgeries;
@@ -37,65 +39,6 @@ const MAX_WAKE_DELAY: Duration = Duration::from_millis(30);
 const SOCKET_BUFFER_DATAGRAMS: usize = 1024;
 const UNSYNCED_BACKUP_PERCENT: u32 = 80;
 pub const INJECTED_ERROR: &str = "injected write failure";
-
-pub struct Disks {
-    pub chain: Arc<MemoryDisk>,
-    pub history: Arc<MemoryDisk>,
-    /// The data directory's file of known peers.
-    peers: Vec<StoredPeer>,
-    pub keys: Arc<MemoryDisk>,
-    /// Selects the keys directory's node key, which `KeyStore` would draw from the system.
-    identity: u64,
-    boot_clock: Arc<ManualBootClock>,
-    /// The tmpfs, which no backup contains.
-    markers: Arc<MemoryDisk>,
-}
-
-impl Disks {
-    pub fn get_machine(&self) -> Machine {
-        Machine {
-            boot_clock: self.boot_clock.clone(),
-            marker_directory: Some(self.markers.clone()),
-        }
-    }
-
-    fn copy_disks(&self, copy_disk: fn(&MemoryDisk) -> MemoryDisk) -> Self {
-        let [chain, history, keys] =
-            [&self.chain, &self.history, &self.keys].map(|disk| Arc::new(copy_disk(disk)));
-        Self {
-            chain,
-            history,
-            peers: self.peers.clone(),
-            keys,
-            identity: self.identity,
-            boot_clock: self.boot_clock.clone(),
-            markers: self.markers.clone(),
-        }
-    }
-
-    fn set_failing_write(&self, failing_write: Option<(DiskKind, u64)>) {
-        for (kind, disk) in [
-            (DiskKind::Chain, &self.chain),
-            (DiskKind::History, &self.history),
-            (DiskKind::Keys, &self.keys),
-        ] {
-            disk.fail_after(
-                failing_write.filter(|write| write.0 == kind).map_or(u64::MAX, |write| write.1),
-            );
-        }
-    }
-}
-
-/// Returns the names and contents of the files on `disk`.
-fn read_files(disk: &MemoryDisk) -> Result<Vec<(String, Vec<u8>)>> {
-    let read_file = |name: String| {
-        let file = disk.open_file(&name)?;
-        let mut bytes = vec![0; file.get_length()? as usize];
-        file.try_read_at(0, &mut bytes)?;
-        Ok((name, bytes))
-    };
-    disk.list_files()?.into_iter().map(read_file).collect()
-}
 
 pub enum Program {
     Node(Box<NodeProcess>),
@@ -323,153 +266,6 @@ impl Host {
         }
         let result = self.create_process(world);
         self.handle_result(result, world)
-    }
-
-    fn replace_directories(&mut self, crash: Crash, world: &mut World) -> Result<()> {
-        let (backup, network) =
-            (self.backup.copy_disks(MemoryDisk::copy_synced), &mut world.network);
-        let has_changed_keys = self.is_key_removed != crash.is_key_removed;
-        world.checker.signatures.activities[self.index].has_suspect_keys |=
-            has_changed_keys || crash.keys != Directory::Current;
-        self.is_key_removed = crash.is_key_removed;
-        if crash.keys == Directory::Old
-            && read_files(&backup.keys)? != read_files(&self.disks.keys)?
-        {
-            world.checker.restarts.record_rollback(self.index);
-        }
-        let Disks { chain, history, peers, keys, identity, .. } = &mut self.disks;
-        match crash.data {
-            Directory::Current => {}
-            Directory::Old => {
-                (*chain, *history, *peers) = (backup.chain, backup.history, backup.peers)
-            }
-            Directory::Empty => (*chain, *history, *peers) = Default::default(),
-        }
-        match crash.keys {
-            Directory::Current => {}
-            Directory::Old => (*keys, *identity) = (backup.keys, backup.identity),
-            Directory::Empty => (*keys, *identity) = (Arc::default(), network.random.random()),
-        }
-        for (is_counted, name) in [
-            (crash.data == Directory::Old, "old_data_directories"),
-            (crash.data == Directory::Empty, "empty_data_directories"),
-            (crash.keys == Directory::Old, "old_keys_directories"),
-            (crash.keys == Directory::Empty, "lost_keys_directories"),
-            (crash.is_key_removed, "removed_keys"),
-            (crash.are_keys_moved, "key_moves"),
-        ] {
-            network.counters.add(name, is_counted.into());
-        }
-        world.checker.record_directories(self.index, crash.data, crash.keys);
-        if crash.are_keys_moved {
-            self.disks.markers = Arc::default();
-            let (config, machine) = (&world.fixture.config, self.disks.get_machine());
-            KeyStore::create_on_machine(
-                &*self.disks.keys,
-                config,
-                derive_key_entries(&[], world.fixture),
-                0,
-                &machine,
-            )?;
-            world.checker.record_key_move(self.index);
-        }
-        Ok(())
-    }
-
-    fn create_process(&mut self, world: &mut World) -> Result<()> {
-        self.update_boot_clock(world.network.now);
-        let clock = self.read_clock(world.network.now);
-        let World { fixture, scenario, network, checker } = world;
-        let config = CoreConfig {
-            stored_peers: self.disks.peers.clone(),
-            schedule: self.config.schedule.clone(),
-            target_peer_count: scenario.target_peer_count,
-            max_peer_count: MAX_PEER_COUNT_FACTOR * scenario.target_peer_count,
-            ..create_core_config(
-                self.index,
-                scenario.boot_node_count,
-                self.disks.identity,
-                network.random.random(),
-            )
-        };
-        let mut driver = Box::new(CoreDriver::new(self.index, config, network));
-        let mut options = HistoryOptions {
-            history_slots: None,
-            payload_retention: scenario.payload_retention.map_or(Retention::All, Retention::Slots),
-        };
-        let reading_host = scenario.find_reading_host();
-        if let Some(host) = reading_host {
-            let (share, retention) = match host == self.index {
-                true => (Share::NONE, Retention::Slots(0)),
-                false => (Share::ALL, Retention::All),
-            };
-            let (share, payload_retention) = (Some(ShareOption::Fixed(share)), Some(retention));
-            options.payload_retention =
-                RetentionOptions { share, payload_retention, block_retention: None }.apply(
-                    &*self.disks.history,
-                    fixture.config.genesis_block_root,
-                    self.index as u64,
-                )?;
-        }
-        let role = &scenario.roles[self.index];
-        if let Role::Joiner { checkpoint_age } = role {
-            self.checkpoint
-                .get_or_insert_with(|| checker.get_finalized_checkpoint(*checkpoint_age));
-        }
-        let program = if let Role::Forger { behaviour, honest_response_count } = *role {
-            let store = HistoryStore::open(
-                self.disks.history.clone(),
-                fixture.config.genesis_block_root,
-                HistoryOptions::default(),
-            )?;
-            let options = ForgerOptions {
-                behaviour,
-                honest_response_count,
-                key_seed: KEY_SEED,
-                seed: driver.process_id,
-            };
-            let forger = Forger::new(
-                fixture.config.clone(),
-                store.get_reader(),
-                fixture.finalized.clone(),
-                options,
-            );
-            driver.run_command(
-                ChannelId::History,
-                NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete),
-                network,
-            );
-            if reading_host.is_some() {
-                let record =
-                    ShareRecord { share: Share::ALL, end_segment: u32::MAX, ..Default::default() };
-                driver.run_command(
-                    ChannelId::History,
-                    NetworkCommand::AdvertiseShare(record),
-                    network,
-                );
-            }
-            Program::Forger { forger: forger.into(), deceived_peers: Vec::new() }
-        } else {
-            checker.record_start(self.index, clock, network);
-            let environment = &mut Environment { driver: &mut driver, network, checker, clock };
-            let has_signer = scenario.find_signer().is_some_and(|it| it.hosts.contains(self.index));
-            let validators = (!has_signer).then(|| self.get_validators(scenario));
-            Program::Node(
-                NodeProcess::start(
-                    fixture,
-                    &self.config,
-                    &self.disks,
-                    validators,
-                    self.checkpoint,
-                    options,
-                    environment,
-                )?
-                .into(),
-            )
-        };
-        driver.schedule_input(Duration::ZERO, Input::Wake, network);
-        self.process = Some(Process { driver, program, wake_time: None });
-        Ok(())
     }
 
     /// Crashes the process now or at a later write. A host that is down or about to crash stays so.
