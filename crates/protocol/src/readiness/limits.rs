@@ -19,7 +19,13 @@ pub const MAX_UNSYNCED_SLOTS: Slot = 8;
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 
 /// The ticks for which a waiting node makes its peers exchange digests. Each hop takes at least one.
-pub const MAX_CHALLENGE_TICK_COUNT: u8 = 16;
+pub const MAX_CHALLENGE_TICK_COUNT: u8 = 24;
+/// At each tick, a node that does not wait sends its digest to this many peers in round-robin order.
+pub const MIN_CHALLENGE_FANOUT: usize = 3;
+/// The fanout rises so that every peer gets a digest within this many ticks.
+pub const MAX_CHALLENGE_ROUND_TICKS: usize = 12;
+/// A receipt is sent at once if the peer's digest was at most this many ticks old, and otherwise with the next digest.
+pub const MAX_FRESH_DIGEST_TICKS: u8 = 2;
 /// The node's own digests. It exceeds the ticks in a nonce's lifetime.
 pub const MAX_DIGEST_COUNT: usize = 128;
 /// The newest heads and nominated digests whose receipts a node forwards.

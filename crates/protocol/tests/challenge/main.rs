@@ -21,17 +21,34 @@ const PEER: PeerId = PeerId(Root::ZERO);
 
 #[test]
 fn peers_without_keys_delay_no_proof_by_over_a_slot() {
-    let options =
-        Options { node_count: 300, dial_count: 5, hostile_percent: 0, attack: Attack::Silence };
-    let baseline = run_model(options, 1);
-    let max_delay = *baseline.delays.last().unwrap();
-    assert!(max_delay < 2 * SLOT_DURATION, "{max_delay:?}");
-    for attack in [Attack::Silence, Attack::Flood, Attack::Padding] {
-        let report = run_model(Options { hostile_percent: 40, attack, ..options }, 1);
-        let delay = *report.delays.last().unwrap();
-        assert!(delay < max_delay + SLOT_DURATION, "{attack:?}: {delay:?}");
-        assert!(report.max_sent_bytes < 8 * baseline.max_sent_bytes, "{attack:?}");
+    for rebooted_percent in [100, 10] {
+        let options = Options {
+            node_count: 300,
+            dial_count: 5,
+            hostile_percent: 0,
+            rebooted_percent,
+            attack: Attack::Silence,
+        };
+        let baseline = run_model(options, 1);
+        let max_delay = *baseline.delays.last().unwrap();
+        assert!(max_delay < 2 * SLOT_DURATION, "{max_delay:?}");
+        for attack in [Attack::Silence, Attack::Flood, Attack::Padding] {
+            let report = run_model(Options { hostile_percent: 40, attack, ..options }, 1);
+            let delay = *report.delays.last().unwrap();
+            assert!(delay < max_delay + SLOT_DURATION, "{attack:?}: {delay:?}");
+            assert!(report.max_sent_bytes < 8 * baseline.max_sent_bytes, "{attack:?}");
+        }
     }
+}
+
+#[test]
+fn node_that_waits_for_good_costs_the_others_a_few_requests_at_each_tick() {
+    let (node_count, dial_count, attack) = (300, 12, Attack::Silence);
+    let options =
+        Options { node_count, dial_count, hostile_percent: 0, rebooted_percent: 2, attack };
+    let report = run_model(options, 1);
+    assert!((36..60).contains(&report.requests_per_slot), "{report:?}");
+    assert!(report.delays.iter().all(|delay| *delay < 2 * SLOT_DURATION), "{report:?}");
 }
 
 fn create_relay(seed_byte: u8) -> ChallengeRelay {

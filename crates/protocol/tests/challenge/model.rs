@@ -1,4 +1,4 @@
-//! Relays on a random graph with delayed links. Every honest node reboots in the first slot, and each later slot has a
+//! Relays on a random graph with delayed links. Honest nodes reboot in the first slot, and each later slot has a
 //! block. Hostile nodes have no key.
 
 use std::cmp::Reverse;
@@ -11,6 +11,7 @@ use cassowary_protocol::readiness::limits::*;
 use cassowary_state::ChainBuilder;
 use cassowary_types::hash::hash_pair;
 use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
+use cassowary_types::share::truncate_to_digest;
 use cassowary_types::{Decode, Encode, Root};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -36,6 +37,8 @@ pub struct Options {
     /// Each node has about twice as many peers.
     pub dial_count: usize,
     pub hostile_percent: usize,
+    /// Of the honest nodes. With under 100, one further node waits throughout.
+    pub rebooted_percent: usize,
     pub attack: Attack,
 }
 
@@ -45,6 +48,8 @@ pub struct Report {
     pub delays: Vec<Duration>,
     /// The most request bytes that an honest node has sent.
     pub max_sent_bytes: usize,
+    /// The mean over the honest nodes and the slots.
+    pub requests_per_slot: usize,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +68,7 @@ struct Host {
     tick_time: Duration,
     proof_time: Option<Duration>,
     sent_bytes: usize,
+    request_count: usize,
     /// The real digest behind each padded one.
     padded_digests: BTreeMap<Root, Root>,
 }
@@ -81,7 +87,9 @@ const PADDING: [Root; MAX_RECEIPT_PATH_LENGTH - 12] = [Root::ZERO; _];
 impl Host {
     fn pad_digest(&mut self, body: &[u8]) -> Bytes {
         let mut message = ChallengeMessage::from_ssz_bytes(body).unwrap();
-        let padded = PADDING.iter().fold(message.digest, |root, zero| hash_pair(*zero, root));
+        let padded = PADDING
+            .iter()
+            .fold(message.digest, |root, zero| truncate_to_digest(hash_pair(*zero, root)));
         self.padded_digests.insert(padded, std::mem::replace(&mut message.digest, padded));
         message.as_ssz_bytes().into()
     }
@@ -108,17 +116,20 @@ fn build_flood_message(body: &[u8], random: &mut Xoshiro256PlusPlus) -> Bytes {
 }
 
 pub fn run_model(options: Options, seed: u64) -> Report {
-    let Options { node_count, dial_count, hostile_percent, attack } = options;
+    let Options { node_count, dial_count, hostile_percent, rebooted_percent, attack } = options;
     let (config, mut random) =
         (ChainBuilder::new(1, 64).get_config().clone(), Xoshiro256PlusPlus::seed_from_u64(seed));
     let honest_count = node_count - node_count * hostile_percent / 100;
+    let rebooted_count = honest_count * rebooted_percent / 100;
+    let is_running = |index| (rebooted_count..honest_count).contains(&index);
     let mut hosts = Vec::from_iter((0..node_count).map(|index| Host {
         relay: ChallengeRelay::new(&config, Root::new(random.random())),
         attack: (index >= honest_count).then_some(attack),
-        start_time: SLOT_DURATION.mul_f64(random.random()),
+        start_time: SLOT_DURATION.mul_f64(random.random()) * u32::from(!is_running(index)),
         tick_time: Duration::MAX,
         proof_time: None,
         sent_bytes: 0,
+        request_count: 0,
         padded_digests: BTreeMap::new(),
     }));
     let mut events = BinaryHeap::new();
@@ -178,13 +189,16 @@ pub fn run_model(options: Options, seed: u64) -> Report {
         }
         let has_proof = roots.iter().any(|root| host.relay.find_nonce_time(*root, now).is_some());
         host.proof_time = host.proof_time.or(has_proof.then_some(now));
-        if host.proof_time.is_none() && host.attack.is_none() {
+        if host.proof_time.is_none() && index < rebooted_count
+            || is_running(index) && index == rebooted_count
+        {
             host.relay.request_ticks();
         }
         let mut commands = Vec::new();
         host.relay.send_messages(now, &mut commands);
         for command in commands {
             let NetworkCommand::Request(request) = command else { unreachable!() };
+            host.request_count += 1;
             host.sent_bytes += request.body.len();
             let body =
                 if host.attack.is_some() { host.pad_digest(&request.body) } else { request.body };
@@ -199,7 +213,13 @@ pub fn run_model(options: Options, seed: u64) -> Report {
     }
     let honest_hosts = &hosts[..honest_count];
     let get_delay = |host: &Host| host.proof_time.map_or(Duration::MAX, |it| it - host.start_time);
-    let mut delays = Vec::from_iter(honest_hosts.iter().map(get_delay));
+    let mut delays = Vec::from_iter(hosts[..rebooted_count].iter().map(get_delay));
     delays.sort();
-    Report { delays, max_sent_bytes: honest_hosts.iter().map(|it| it.sent_bytes).max().unwrap() }
+    let request_count: usize = honest_hosts.iter().map(|it| it.request_count).sum();
+    let requests_per_slot = request_count / honest_count / SLOT_COUNT as usize;
+    Report {
+        delays,
+        requests_per_slot,
+        max_sent_bytes: honest_hosts.iter().map(|it| it.sent_bytes).max().unwrap(),
+    }
 }

@@ -1,7 +1,7 @@
 //! Carries every node's nonce into a root that validators sign, at a cost that does not depend on the number of nonces.
 //!
 //! At each tick a node hashes a new nonce and the last *digest* of each peer into its own digest, and sends that to
-//! its peers. When one node's digest is signed, *receipts* return along the same links: each is the hash path from a
+//! a few peers, or to all if it waits. When one node's digest is signed, *receipts* return along the same links: each is the hash path from a
 //! digest of its receiver to the signed root. A peer is one leaf, whatever it sends.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -54,6 +54,8 @@ struct Digest {
     time: Duration,
     /// The senders of the leaves, in their order. The last leaf is the nonce.
     peers: Vec<PeerId>,
+    /// Those whose leaves were within `MAX_FRESH_DIGEST_TICKS`. The newest nonces have come through them.
+    fresh_peers: Vec<PeerId>,
     levels: Vec<Vec<Root>>,
 }
 
@@ -90,6 +92,8 @@ struct Subject {
 #[derive(Debug, Default)]
 struct Peer {
     digest: Option<Root>,
+    /// The ticks since `digest` arrived.
+    digest_age: u8,
     /// Its receipts, oldest first. They can arrive before their root is a subject.
     proofs: VecDeque<Proof>,
     request_id: Option<RequestId>,
@@ -107,7 +111,10 @@ pub struct ChallengeRelay {
     /// Both oldest first.
     digests: VecDeque<Digest>,
     subjects: VecDeque<Subject>,
+    /// Only a node that waits has `MAX_CHALLENGE_TICK_COUNT`.
     remaining_tick_count: u8,
+    /// The last peer in round-robin order that was sent a digest.
+    cursor: PeerId,
     next_tick_time: Duration,
     /// Whether a subject has got its first proof, which is forwarded before the next tick.
     has_new_proof: bool,
@@ -131,6 +138,7 @@ impl ChallengeRelay {
             digests: VecDeque::new(),
             subjects: VecDeque::new(),
             remaining_tick_count: 0,
+            cursor: PeerId(hash_parts(&[b"cursor", seed.as_slice()])),
             next_tick_time: Duration::ZERO,
             has_new_proof: false,
             revision: 0,
@@ -176,8 +184,9 @@ impl ChallengeRelay {
         };
         let message = ChallengeMessage::from_ssz_bytes(body).ok().filter(is_within_limits);
         let message = message.ok_or(Refusal::InvalidRequest)?;
-        self.peers.get_mut(&sender).ok_or(Refusal::Busy)?.digest = Some(message.digest);
-        let tick_count = message.tick_count.min(MAX_CHALLENGE_TICK_COUNT);
+        let peer = self.peers.get_mut(&sender).ok_or(Refusal::Busy)?;
+        (peer.digest, peer.digest_age) = (Some(message.digest), 0);
+        let tick_count = message.tick_count.min(MAX_CHALLENGE_TICK_COUNT - 1);
         self.remaining_tick_count = self.remaining_tick_count.max(tick_count);
         for receipt in message.receipts {
             let Some(proof) = self.verify_receipt(receipt) else { continue };
@@ -258,10 +267,19 @@ impl ChallengeRelay {
         let leaves = self.peers.iter().filter_map(|(id, peer)| Some((*id, peer.digest?)));
         let (peers, mut leaves): (Vec<_>, Vec<_>) = leaves.unzip();
         leaves.push(nonce);
+        self.peers
+            .values_mut()
+            .for_each(|peer| peer.digest_age = peer.digest_age.saturating_add(1));
+        let mut fresh_peers = peers.clone();
+        fresh_peers.retain(|id| self.peers[id].digest_age <= MAX_FRESH_DIGEST_TICKS);
         let levels = build_levels(leaves);
         let root = levels[levels.len() - 1][0];
         self.digests.retain(|digest| time < digest.time + self.nonce_lifetime);
-        push_bounded(&mut self.digests, Digest { root, time, peers, levels }, MAX_DIGEST_COUNT);
+        push_bounded(
+            &mut self.digests,
+            Digest { root, time, peers, fresh_peers, levels },
+            MAX_DIGEST_COUNT,
+        );
     }
 
     /// Returns the newest receipts that `peer` has not been sent.
@@ -274,15 +292,39 @@ impl ChallengeRelay {
         receipts.take(MAX_RECEIPTS_PER_MESSAGE).collect()
     }
 
-    /// Sends each peer at most one request at a time: at each tick, and for each new proof.
+    /// Returns whether `peer` has not been sent a receipt for one of its fresh leaves.
+    fn has_fresh_receipt(&self, peer: PeerId, sent_revision: u64) -> bool {
+        let subjects = self.subjects.iter().filter(|it| it.revision > sent_revision);
+        let mut digests =
+            subjects.filter_map(|it| self.find_digest(it.proof.as_ref()?.receipt.digest));
+        digests.any(|digest| digest.fresh_peers.binary_search(&peer).is_ok())
+    }
+
+    /// Returns the idle peers that get the digest of this tick.
+    fn select_tick_peers(&mut self) -> Vec<PeerId> {
+        let idle_peers = self.peers.iter().filter(|(_, peer)| peer.request_id.is_none());
+        let mut peers = Vec::from_iter(idle_peers.map(|(id, _)| *id));
+        if self.remaining_tick_count < MAX_CHALLENGE_TICK_COUNT {
+            let first_index = peers.partition_point(|id| *id <= self.cursor);
+            peers.rotate_left(first_index);
+            peers.truncate(
+                MIN_CHALLENGE_FANOUT.max(peers.len().div_ceil(MAX_CHALLENGE_ROUND_TICKS)),
+            );
+            self.cursor = peers.last().copied().unwrap_or(self.cursor);
+        }
+        peers
+    }
+
+    /// Sends each peer at most one request at a time: at its ticks, and for each new proof of a fresh leaf.
     pub fn send_messages(&mut self, time: Duration, commands: &mut Vec<NetworkCommand>) {
         self.next_tick_time = self.next_tick_time.min(time + self.tick_duration);
         if self.get_next_tick_time().is_none_or(|tick_time| tick_time > time) {
             return;
         }
         self.has_new_proof = false;
-        let is_tick = self.next_tick_time <= time;
-        if is_tick {
+        let mut tick_peers = Vec::new();
+        if self.next_tick_time <= time {
+            tick_peers = self.select_tick_peers();
             self.add_digest(time);
             self.remaining_tick_count -= 1;
             self.next_tick_time = time + self.tick_duration;
@@ -295,9 +337,12 @@ impl ChallengeRelay {
                 .values_mut()
                 .for_each(|it| (it.digest, it.proofs) = Default::default());
         }
-        let idle_peers = self.peers.iter().filter(|(_, peer)| peer.request_id.is_none());
-        let receipts = idle_peers.map(|(id, it)| (*id, self.list_receipts(*id, it.sent_revision)));
-        for (peer, receipts) in Vec::from_iter(receipts.filter(|it| is_tick || !it.1.is_empty())) {
+        let receivers = self.peers.iter().filter(|(id, peer)| {
+            peer.request_id.is_none()
+                && (tick_peers.contains(id) || self.has_fresh_receipt(**id, peer.sent_revision))
+        });
+        let receipts = receivers.map(|(id, it)| (*id, self.list_receipts(*id, it.sent_revision)));
+        for (peer, receipts) in Vec::from_iter(receipts) {
             self.request_count += 1;
             let id = RequestId(FIRST_REQUEST_ID + self.request_count);
             self.peers.entry(peer).and_modify(|peer| {
