@@ -57,7 +57,23 @@ The model has blocks. Nominations and presence ran only on the simulator's up to
 ## Cost
 
 The answer needs the next block, so a rebooted node signs one slot later than before: it loses the rest of its start slot and three more. A restart within four slots and a new node need no nonce.
-While any node waits, each node sends each peer 12 small requests a slot, and blocks have 32 more incompressible bytes. A hostile proposer or nominator withholds the answer for its own slot.
+While any node waits, blocks have 32 more incompressible bytes. A hostile proposer or nominator withholds the answer for its own slot.
+
+### The relay's requests
+
+At first every node sent every peer 12 requests a slot while any node waited. Among 1,000 processes that raised a follower's CPU time from 160 to 530 ms a slot, and joiners that restarted kept it on for minutes.
+Now only a waiting node sends to all its peers. The others send to three in round-robin order, and forward a receipt at once only to the peers whose digest was fresh; the rest get it with their next digest.
+A node that is importing old blocks asks for nothing.
+
+The model, with 10,000 relays of which 1% reboot and one waits for good:
+
+| Half of the nodes | Requests a slot, before | After | Median and maximum delay in slots, before | After |
+| --- | --- | --- | --- | --- |
+| Are honest too | 306 | 55 | 0.87, 1.36 | 0.89, 1.37 |
+| Relay nothing | 309 | 47 | 0.93, 1.38 | 1.04, 1.52 |
+
+With all nodes rebooting, the delays of the table above are unchanged. Every link still carries a digest in each slot, but a hop can now take 12 ticks, so a node whose only honest route is long and runs through full
+peer tables waits for a nearer proposer. Rejected on paper: three fixed peers for a slot leave 5% of the proposers without any digest, and a flag that asks for all peers can be set by anyone.
 
 ## What the nonce replaced
 

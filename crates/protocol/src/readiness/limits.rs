@@ -20,6 +20,8 @@ pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 
 /// The ticks for which a waiting node makes its peers exchange digests. Each hop takes at least one.
 pub const MAX_CHALLENGE_TICK_COUNT: u8 = 24;
+/// A node that imports blocks over this many slots before its clock asks for no ticks.
+pub const MIN_SYNC_DISTANCE_SLOTS: Slot = SLOTS_PER_EPOCH;
 /// At each tick, a node that does not wait sends its digest to this many peers in round-robin order.
 pub const MIN_CHALLENGE_FANOUT: usize = 3;
 /// The fanout rises so that every peer gets a digest within this many ticks.

@@ -80,6 +80,8 @@ pub struct Wait {
     progress: [Slot; 2],
     /// When the wait began or `progress` last increased.
     pub progress_time: Timestamp,
+    /// The slot of the newest held block, and until when its arrival shows that the node is syncing.
+    tip: (Slot, Timestamp),
     /// Since when the evidence has been sufficient.
     evidence_time: Option<Timestamp>,
 }
@@ -106,6 +108,7 @@ impl Wait {
             evidence: Evidence::default(),
             progress: measure_progress(chain, start_slot),
             progress_time: start_clocks.system_time,
+            tip: (get_tips(chain)[1].0, Timestamp::ZERO),
             evidence_time: None,
         }
     }
@@ -114,9 +117,9 @@ impl Wait {
         matches!(self.freshness, Freshness::Nonce(_))
     }
 
-    /// Returns whether the wait needs further signatures of its nonces.
-    pub fn awaits_nonce(&self) -> bool {
-        self.has_nonce() && self.evidence_time.is_none()
+    /// Returns whether the wait needs further signatures of its nonces. A node that is syncing could not use them.
+    pub fn awaits_nonce(&self, now: Timestamp) -> bool {
+        self.has_nonce() && self.evidence_time.is_none() && now >= self.tip.1
     }
 
     pub fn needs_live_votes(&self) -> bool {
@@ -297,6 +300,13 @@ impl Wait {
     fn record_progress(&mut self, chain: &Chain, now: Timestamp) {
         // A clock that is set back must not extend the search.
         self.progress_time = self.progress_time.min(now);
+        let (config, tip_slot) = (chain.get_config(), get_tips(chain)[1].0);
+        let sync_end = now + config.get_slot_duration();
+        self.tip = match tip_slot + MIN_SYNC_DISTANCE_SLOTS < config.get_slot_at(now) {
+            true if tip_slot > self.tip.0 => (tip_slot, sync_end),
+            true => (self.tip.0, self.tip.1.min(sync_end)),
+            false => (tip_slot, Timestamp::ZERO),
+        };
         for (known, slot) in self.progress.iter_mut().zip(measure_progress(chain, self.start_slot))
         {
             if *known < slot {

@@ -106,6 +106,31 @@ fn nodes_exchange_digests_only_while_one_waits_and_a_new_node_needs_none() {
 }
 
 #[test]
+fn node_asks_for_no_digests_while_it_imports_old_blocks() {
+    let mut network = Network::new(&[100, 0, 0]);
+    network.run_slots(2);
+    (1..3).for_each(|index| network.stop_node(index));
+    network.run_slots(60);
+    let blocks = Vec::from_iter(network.get_node(0).get_chain().iter_blocks(3).take(8));
+    (network.hosts[1].side, network.hosts[2].side) = (1, 1);
+    network.reboot_node(1, network.create_backup(1));
+    // A new node, which needs no nonce.
+    network.reboot_node(2, Default::default());
+    let mut count_messages = |step_count, root: Option<Root>| {
+        if let Some(root) = root {
+            let block = network.get_node(0).get_chain().get_store().read_block(root).unwrap();
+            network.send_gossip(1, Topic::Block, block.unwrap().as_ssz_bytes().into());
+        }
+        network.hosts[1].challenge_messages.clear();
+        network.run_steps(step_count);
+        network.hosts[1].challenge_messages.len()
+    };
+    let counts = Vec::from_iter(blocks.iter().map(|(_, root)| count_messages(8, Some(*root))));
+    assert_eq!(counts, [0; 8]);
+    assert!(count_messages(24, None) > 0);
+}
+
+#[test]
 fn node_of_a_signer_is_never_a_new_node() {
     let mut network = Network::new(&[100, 0]);
     network.run_slots(10);

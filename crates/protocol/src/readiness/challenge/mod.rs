@@ -121,7 +121,8 @@ impl ReadinessMachine {
 
     /// Runs the relay, and returns the digest that the node's validators may sign.
     pub fn exchange_digests(&mut self, commands: &mut Vec<NetworkCommand>) -> Root {
-        if matches!(&self.phase, Phase::Waiting(wait) if wait.awaits_nonce()) {
+        if matches!(&self.phase, Phase::Waiting(wait) if wait.awaits_nonce(self.clocks.system_time))
+        {
             self.relay.request_ticks();
         }
         self.relay.send_messages(self.clocks.boot_time, commands);
