@@ -239,6 +239,24 @@ fn no_votes_cover_a_signature_that_moves_or_slashes_funds() {
 }
 
 #[test]
+fn valid_votes_for_another_fork_cover_nothing() {
+    let mut builder = create_builder(SignatureScheme::StandIn);
+    let build_block = |_| {
+        let slot = builder.get_state().get_slot();
+        let mut vote = builder.build_attestation(slot, true, |_| true).unwrap();
+        vote.data.beacon_block_root = Root::repeat_byte(1);
+        let signers = builder.get_state().get_committee(slot).unwrap().to_vec();
+        let domain = Domain::for_vote(&vote.data);
+        vote.signature = builder.sign(signers, domain, vote.data.tree_hash_root());
+        let options =
+            BlockOptions { participation: 0.0, attestations: vec![vote], ..Default::default() };
+        builder.build_block(&options).unwrap().block
+    };
+    let blocks = Vec::from_iter((0..BLOCK_COUNT).map(build_block));
+    assert_eq!(count_authenticated(&builder, &blocks), 0);
+}
+
+#[test]
 fn votes_cover_no_block_that_is_not_their_ancestor() {
     let fixture @ Fixture { builder, built } = &Fixture::new(SignatureScheme::StandIn);
     let forge = |body: &mut BeaconBlockBody| body.attestations[0].signature = Signature::default();
