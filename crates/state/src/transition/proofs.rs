@@ -101,11 +101,13 @@ impl BeaconState {
             return Ok(());
         }
         let SignedOperation { message: operation, signature } = operation;
-        let keys = match operation.action.get_subjects() {
-            Some(subjects) if operation.is_signed_by_subjects() => Vec::from_iter(
+        let subjects =
+            operation.action.get_subjects().filter(|_| operation.is_signed_by_subjects());
+        let keys = match subjects {
+            Some(subjects) => Vec::from_iter(
                 subjects.iter().map(|(role, index)| self.registry.get_keys(role)[index as usize]),
             ),
-            _ => vec![operation.sender],
+            None => vec![operation.sender],
         };
         let (domain, root) = (Domain::Operation(self.get_epoch()), operation.tree_hash_root());
         let id =
@@ -119,9 +121,15 @@ impl BeaconState {
         if is_key_unproven && !verifier.config.signature_scheme.is_valid_key(&operation.sender) {
             return Err(LedgerError::InvalidKey(operation.sender));
         }
-        verifier
-            .verify(&keys, domain, || root, signature)
-            .map_err(|_| LedgerError::InvalidSignature)?;
+        let result = match subjects.filter(|subjects| subjects.builder_indices.is_empty()) {
+            // The registry has their hints, which saves a square root for each.
+            Some(subjects) => {
+                let indices = subjects.validator_indices.iter().map(|it| *it as ValidatorIndex);
+                verifier.verify_validators(&self.registry, indices, domain, || root, signature)
+            }
+            None => verifier.verify(&keys, domain, || root, signature),
+        };
+        result.map_err(|_| LedgerError::InvalidSignature)?;
         if matches!(verifier.check, SignatureCheck::Immediate) {
             cache.lock().insert(id, true);
         }
