@@ -13,9 +13,8 @@ use crate::votes::{Urgency, VoteRank};
 const MAX_QUEUED_VOTE_COUNT: usize = 4096;
 /// In units of `VoteRank::get_cost`. A more urgent vote waits for one batch at most, which takes about 40 ms.
 const MAX_BATCH_COST: usize = 128;
-/// A peer's part of a batch grows by one unit for each this many of its messages that were accepted. A forger is
+/// A peer's part of a batch grows to this by one unit for each of its messages that was accepted. A forger is
 /// banned after its batch, and identities are free, so a new one can waste only one check.
-const MESSAGES_PER_COST_UNIT: usize = 4;
 const MAX_PEER_COST: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
@@ -87,7 +86,7 @@ impl VoteQueue {
         let mut keys = Vec::new();
         for (peer, votes) in &self.votes {
             let accepted_count = self.accepted_counts.get(peer).unwrap_or(&0);
-            let max_cost = (1 + accepted_count / MESSAGES_PER_COST_UNIT).min(MAX_PEER_COST);
+            let max_cost = (1 + accepted_count).min(MAX_PEER_COST);
             let urgent_keys = votes.keys().take_while(|key| key.0.urgency <= urgency);
             keys.extend(limit_cost(urgent_keys.map(|key| (*key, *peer)), max_cost));
         }
@@ -165,7 +164,7 @@ mod tests {
     #[test]
     fn part_of_a_batch_grows_with_accepted_messages_and_shrinks_with_signers() {
         for (accepted_count, signer_count, expected) in
-            [(0, 1, 1), (0, 20_000, 1), (40, 512, 11), (40, 2048, 2), (9999, 1, MAX_PEER_COST)]
+            [(0, 1, 1), (0, 20_000, 1), (10, 512, 11), (10, 2048, 2), (9999, 1, MAX_PEER_COST)]
         {
             let mut queue = VoteQueue::default();
             queue.accepted_counts.insert(create_peer(0), accepted_count);
