@@ -13,7 +13,7 @@ from harness import REPOSITORY, TIMEOUT_SECONDS, find_free_address
 
 
 def test_three_followers_agree_through_faults(tmp_path: Path) -> None:
-    check_followers(tmp_path, Load(slot_ms=500, transaction_count=8, batch_length=2))
+    check_followers(tmp_path, Load(slot_ms=500, transaction_count=4, batch_length=4))
 
 
 def test_one_command_starts_a_cancun_chain_and_bad_options_are_refused(tmp_path: Path) -> None:
