@@ -25,6 +25,6 @@ pub use atomic_file::write_file_atomically;
 pub use checkpoint_source::CheckpointSource;
 pub use error::NodeError;
 pub use keymanager::KeymanagerOptions;
-pub use memory::{configure_allocator, start_memory_budget};
+pub use memory::{configure_allocator, retain_large_buffers, start_memory_budget};
 pub use options::{Clock, Environment, NodeOptions};
 pub use runtime::run_node;

@@ -30,6 +30,12 @@ pub fn configure_allocator() {
     set_mmap_threshold(MMAP_THRESHOLD_BYTES);
 }
 
+/// The opposite of `configure_allocator`, for a process that copies each payload several times and has no
+/// memory budget. Without it, page faults take half of that time (journal/engine.md).
+pub fn retain_large_buffers() {
+    set_mmap_threshold(32 * 1024 * 1024);
+}
+
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code)]
 fn set_mmap_threshold(byte_count: i32) {

@@ -50,6 +50,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    cassowary_node::retain_large_buffers();
     let network = NetworkConfig::load(&arguments.network)?;
     let key = arguments.key.map(|path| BuilderKey::load(&path, &network)).transpose()?;
     let policy = FixedPolicy {
