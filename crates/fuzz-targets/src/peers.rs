@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cassowary_network::limits::CHECKPOINT_LEASE_DURATION;
 use cassowary_network::peers::*;
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::{AdvertisedHistory, PeerId};
 use cassowary_types::share::{Share, ShareRecord};
 use cassowary_types::{Decode, Encode, Root, Timestamp};
 
@@ -44,7 +44,7 @@ fn draw_record(input: &mut Input, peer: PeerId) -> PeerRecord {
     let mut record =
         PeerRecord::new(peer, (0..input.draw_index(3)).map(|_| draw_address(input, &IPS)));
     record.subnets = input.draw::<u8>().into();
-    record.set_history(*input.choose(&[HistoryCoverage::Recent, HistoryCoverage::Complete]));
+    record.set_history(*input.choose(&[AdvertisedHistory::Recent, AdvertisedHistory::Complete]));
     let share = ShareRecord { share: *input.choose(&SHARES), ..Default::default() };
     let share_bytes = input.edit_rarely(&share.as_ssz_bytes());
     record.share = Decode::from_ssz_bytes(&share_bytes).unwrap_or_default();

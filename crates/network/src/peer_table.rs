@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::{AdvertisedHistory, PeerId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -25,7 +25,7 @@ pub struct PeerEntry {
     pub is_protected: bool,
     /// Bit `i` is set if the peer subscribes to vote subnet `i`.
     pub subnets: u64,
-    pub history: HistoryCoverage,
+    pub history: AdvertisedHistory,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

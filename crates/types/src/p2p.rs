@@ -172,7 +172,7 @@ pub enum Offense {
 
 /// How much of the history a node serves. It is an unverified hint for discovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum HistoryCoverage {
+pub enum AdvertisedHistory {
     /// Recent slots only.
     #[default]
     Recent,
@@ -235,7 +235,7 @@ pub enum NetworkCommand {
     /// Sets the share in this node's peer record, which `FindHolders` searches by.
     AdvertiseShare(ShareRecord),
     /// Sets the coverage in this node's peer record, which `FindHistoryPeers` searches by.
-    AdvertiseHistory(HistoryCoverage),
+    AdvertiseHistory(AdvertisedHistory),
     /// This node has verified history from the peer, and recommends it to others that search.
     ReportHistorySource(PeerId),
     /// Exempts a connected peer from eviction, but not from bans, until it disconnects.

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use axum::extract::State;
 use cassowary_network::{Direction, PeerAddress, PeerEntry};
-use cassowary_types::p2p::HistoryCoverage;
+use cassowary_types::p2p::AdvertisedHistory;
 use serde_json::{Value, json};
 
 use super::SharedServer;
@@ -103,9 +103,9 @@ pub async fn get_peer_table(State(server): SharedServer) -> ApiResult<Encoded> {
                 "score": entry.score.to_string(),
                 "protected": entry.is_protected,
                 "history": match entry.history {
-                    HistoryCoverage::Recent => "recent",
-                    HistoryCoverage::Partial => "partial",
-                    HistoryCoverage::Complete => "complete",
+                    AdvertisedHistory::Recent => "recent",
+                    AdvertisedHistory::Partial => "partial",
+                    AdvertisedHistory::Complete => "complete",
                 },
             })
         });

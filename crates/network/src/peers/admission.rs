@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::{AdvertisedHistory, PeerId};
 use metrics::counter;
 
 use super::limits::*;
@@ -75,7 +75,7 @@ impl PeerManager {
         }
         let is_repair = self.lost_peers.get(peer).is_some()
             || (hello.is_reconnecting && self.is_connected(peer));
-        let is_complete = self.record.get_history() == HistoryCoverage::Complete;
+        let is_complete = self.record.get_history() == AdvertisedHistory::Complete;
         let purposes = [
             (Purpose::Repair, is_repair),
             (Purpose::ClaimedRepair, hello.is_reconnecting),
@@ -120,7 +120,7 @@ impl PeerManager {
                 Purpose::Checkpoint => self.config.max_peer_count / 2,
                 Purpose::History
                     if direction == Direction::Inbound
-                        && record.get_history() == HistoryCoverage::Complete =>
+                        && record.get_history() == AdvertisedHistory::Complete =>
                 {
                     MAX_COMPLETE_HISTORY_LEASES
                 }
@@ -135,7 +135,7 @@ impl PeerManager {
         let &(purpose, _) = purposes.iter().find(|(it, applies)| *applies && has_free_slot(*it))?;
         let duration = match purpose {
             Purpose::Checkpoint => CHECKPOINT_LEASE_DURATION,
-            Purpose::History if self.record.get_history() != HistoryCoverage::Complete => {
+            Purpose::History if self.record.get_history() != AdvertisedHistory::Complete => {
                 BACKFILL_LEASE_DURATION
             }
             _ => self.config.slot_duration * LEASE_SLOTS,

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::{AdvertisedHistory, PeerId};
 
 use super::known_peers::Peer;
 use super::limits::*;
@@ -22,7 +22,7 @@ impl PeerManager {
         self.record.subnets &= !1u64.checked_shl(subnet.into()).unwrap_or(0);
     }
 
-    pub fn advertise_history(&mut self, coverage: HistoryCoverage) {
+    pub fn advertise_history(&mut self, coverage: AdvertisedHistory) {
         self.record.set_history(coverage);
     }
 

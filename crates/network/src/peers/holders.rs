@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::HistoryCoverage;
+use cassowary_types::p2p::AdvertisedHistory;
 use cassowary_types::share::{HolderClaim, Segment, Share, ShareRecord};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -41,7 +41,7 @@ impl PeerRecord {
     fn get_holder_claim(&self, segment: Segment) -> Option<HolderClaim> {
         match self.share == ShareRecord::default() {
             true => {
-                (self.get_history() == HistoryCoverage::Complete).then_some(HolderClaim::Surplus)
+                (self.get_history() == AdvertisedHistory::Complete).then_some(HolderClaim::Surplus)
             }
             false => self.share.get_claim(segment),
         }

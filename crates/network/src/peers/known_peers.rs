@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use cassowary_types::p2p::{HistoryCoverage, PeerId, TransferAccount};
+use cassowary_types::p2p::{AdvertisedHistory, PeerId, TransferAccount};
 use cassowary_types::share::Share;
 use cassowary_types::{Backoff, Timestamp};
 use indexmap::IndexMap;
@@ -240,7 +240,7 @@ impl KnownPeers {
             add_sample(quarter, &|peer| peer.record.subnets & hello.needed_subnets != 0);
         }
         if hello.needs_history && !hello.is_transfer {
-            for coverage in [HistoryCoverage::Complete, HistoryCoverage::Partial] {
+            for coverage in [AdvertisedHistory::Complete, AdvertisedHistory::Partial] {
                 let is_match = |peer: &Peer| peer.record.get_history() == coverage;
                 add_sample(MAX_SOURCES_PER_REPLY / 2, &|it| it.is_verified_source && is_match(it));
                 add_sample(quarter, &is_match);

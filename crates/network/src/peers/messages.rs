@@ -4,7 +4,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use cassowary_types::Root;
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::{AdvertisedHistory, PeerId};
 use cassowary_types::share::{Segment, ShareRecord};
 use ssz_derive::{Decode, Encode};
 
@@ -71,24 +71,24 @@ impl PeerRecord {
         self.iter_addresses().next()
     }
 
-    pub fn get_history(&self) -> HistoryCoverage {
+    pub fn get_history(&self) -> AdvertisedHistory {
         match self.history {
-            1 => HistoryCoverage::Partial,
-            2 => HistoryCoverage::Complete,
-            _ => HistoryCoverage::Recent,
+            1 => AdvertisedHistory::Partial,
+            2 => AdvertisedHistory::Complete,
+            _ => AdvertisedHistory::Recent,
         }
     }
 
-    pub fn set_history(&mut self, coverage: HistoryCoverage) {
+    pub fn set_history(&mut self, coverage: AdvertisedHistory) {
         self.history = match coverage {
-            HistoryCoverage::Recent => 0,
-            HistoryCoverage::Partial => 1,
-            HistoryCoverage::Complete => 2,
+            AdvertisedHistory::Recent => 0,
+            AdvertisedHistory::Partial => 1,
+            AdvertisedHistory::Complete => 2,
         };
     }
 
     pub(super) fn has_history(&self) -> bool {
-        self.get_history() != HistoryCoverage::Recent
+        self.get_history() != AdvertisedHistory::Recent
     }
 
     /// Converts the sender's record about itself. An IP address that is unspecified, or has a narrower

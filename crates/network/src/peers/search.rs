@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cassowary_types::p2p::{HistoryCoverage, PeerId};
+use cassowary_types::p2p::{AdvertisedHistory, PeerId};
 use cassowary_types::{Backoff, Timestamp};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -67,12 +67,12 @@ impl Search {
 }
 
 /// A coverage, and whether the node must be a source.
-type HistoryFilter = (HistoryCoverage, bool);
+type HistoryFilter = (AdvertisedHistory, bool);
 
-const COMPLETE_SOURCE: HistoryFilter = (HistoryCoverage::Complete, true);
-const PARTIAL_SOURCE: HistoryFilter = (HistoryCoverage::Partial, true);
-const COMPLETE: HistoryFilter = (HistoryCoverage::Complete, false);
-const PARTIAL: HistoryFilter = (HistoryCoverage::Partial, false);
+const COMPLETE_SOURCE: HistoryFilter = (AdvertisedHistory::Complete, true);
+const PARTIAL_SOURCE: HistoryFilter = (AdvertisedHistory::Partial, true);
+const COMPLETE: HistoryFilter = (AdvertisedHistory::Complete, false);
+const PARTIAL: HistoryFilter = (AdvertisedHistory::Partial, false);
 
 /// Each dial for history draws one row, and takes the first filter in it that a candidate matches.
 ///

@@ -170,14 +170,14 @@ async fn history_search_finds_a_holder_beyond_the_target_peer_count() {
     };
     let boot = TestNode::start(small(1, &[]));
     let holder = TestNode::start(small(2, &[&boot]));
-    send_command(&holder.history, NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete))
+    send_command(&holder.history, NetworkCommand::AdvertiseHistory(AdvertisedHistory::Complete))
         .await;
     wait_until(|| {
         boot.network
             .get_peer_table()
             .peers
             .iter()
-            .any(|entry| entry.history == HistoryCoverage::Complete)
+            .any(|entry| entry.history == AdvertisedHistory::Complete)
     })
     .await;
     let mut joiner = TestNode::start(NetworkOptions { listen_address: None, ..small(3, &[&boot]) });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cassowary_network::limits::*;
 use cassowary_network::peers::*;
-use cassowary_types::p2p::{HistoryCoverage, Offense};
+use cassowary_types::p2p::{AdvertisedHistory, Offense};
 
 use crate::harness::{create_handshake, create_record, create_reply};
 use crate::model::*;
@@ -22,7 +22,7 @@ fn thousand_nodes_bootstrap_from_two_boot_nodes() {
     }
     let holders = node_count / 2..node_count / 2 + 4;
     for index in holders.clone() {
-        simulation.nodes[index].advertise_history(HistoryCoverage::Complete);
+        simulation.nodes[index].advertise_history(AdvertisedHistory::Complete);
     }
     simulation.run_slots(1);
     for index in 0..node_count {
@@ -48,7 +48,7 @@ fn thousand_nodes_bootstrap_from_two_boot_nodes() {
 
     let joiners = node_count - node_count / 20..node_count;
     for index in joiners.clone() {
-        simulation.nodes[index].advertise_history(HistoryCoverage::Partial);
+        simulation.nodes[index].advertise_history(AdvertisedHistory::Partial);
         simulation.nodes[index].find_history_peers(simulation.now);
     }
     simulation.run_slots(1);
@@ -60,7 +60,7 @@ fn full_holders_admit_every_joiner_of_a_mass_join_within_seconds() {
     let (holders, first_joiner) = (2..6, 100);
     let mut simulation = Simulation::new(first_joiner + 300, 16, 48);
     for index in holders.clone() {
-        simulation.nodes[index].advertise_history(HistoryCoverage::Complete);
+        simulation.nodes[index].advertise_history(AdvertisedHistory::Complete);
     }
     simulation.run_slots(1);
     // Five joiners arrive each second. Each searches until it has reached a holder.
@@ -76,7 +76,7 @@ fn full_holders_admit_every_joiner_of_a_mass_join_within_seconds() {
             assert!(second < arrival_second + 10, "joiner {index} has reached no holder");
             let has_holder = simulation.list_peers(*index).any(|peer| holders.contains(&peer));
             if has_holder {
-                simulation.nodes[*index].advertise_history(HistoryCoverage::Partial);
+                simulation.nodes[*index].advertise_history(AdvertisedHistory::Partial);
             }
             !has_holder
         });
@@ -90,7 +90,7 @@ fn joiners_find_each_other_and_a_holder_among_a_majority_that_advertises_history
     let (holders, advertisers, joiners) = (2..3, 12..132, 132..172);
     let mut simulation = Simulation::new(joiners.end, 8, 24);
     for index in holders.clone().chain(advertisers.clone()) {
-        simulation.nodes[index].advertise_history(HistoryCoverage::Complete);
+        simulation.nodes[index].advertise_history(AdvertisedHistory::Complete);
     }
     simulation.run_slots(1);
     // Four joiners arrive each second. Every tenth has a checkpoint that only the holder serves.
@@ -116,7 +116,7 @@ fn joiners_find_each_other_and_a_holder_among_a_majority_that_advertises_history
                 node.record_observation(peer, transfer, simulation.now);
             }
             if !peers.is_empty() && sources.insert(index) {
-                node.advertise_history(HistoryCoverage::Partial);
+                node.advertise_history(AdvertisedHistory::Partial);
             }
             source_peer_counts[index] = peers.len();
             if second >= get_arrival_second(index) + 25 {

@@ -19,7 +19,7 @@ use cassowary_state::Anchor;
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::{
-    HistoryCoverage, NetworkCommand, PeerId, Refusal, RequestError, RequestId,
+    AdvertisedHistory, NetworkCommand, PeerId, Refusal, RequestError, RequestId,
 };
 use cassowary_types::{Decode, Slot, Timestamp};
 
@@ -54,7 +54,7 @@ pub(super) struct Backfill {
     /// The last announcement of each connected peer, and whether that runs release 0.5.3.
     peer_announcements: BTreeMap<PeerId, (Announcement, bool)>,
     assemblies: Assemblies,
-    advertised: HistoryCoverage,
+    advertised: AdvertisedHistory,
     progress: HistoryProgress,
     meter: DownloadMeter,
     /// When the current download began, and the items that it has stored.
@@ -81,7 +81,7 @@ impl Backfill {
             announcement: Announcement::default(),
             peer_announcements: BTreeMap::new(),
             assemblies: Assemblies::default(),
-            advertised: HistoryCoverage::default(),
+            advertised: AdvertisedHistory::default(),
             progress: HistoryProgress::default(),
             meter: DownloadMeter::default(),
             download: None,
@@ -373,11 +373,11 @@ impl Backfill {
         self.announcement.is_downloading |= missing_count > 0;
 
         let advertised = if !missing.urgent[ItemKind::Records].is_empty() {
-            HistoryCoverage::Partial
+            AdvertisedHistory::Partial
         } else if self.announcement.has_all_records() {
-            HistoryCoverage::Complete
+            AdvertisedHistory::Complete
         } else {
-            HistoryCoverage::Recent
+            AdvertisedHistory::Recent
         };
         if std::mem::replace(&mut self.advertised, advertised) != advertised {
             outbox.send_command(NetworkCommand::AdvertiseHistory(advertised));

@@ -10,7 +10,7 @@ use cassowary_state::Anchor;
 use cassowary_storage::{HistoryOptions, StorageError};
 use cassowary_testnet::hostile::history::{Behaviour, Forger, ForgerOptions, Reply};
 use cassowary_types::p2p::{
-    HistoryCoverage, InboundId, NetworkCommand, NetworkEvent, Offense, OutboundRequest, PeerId,
+    AdvertisedHistory, InboundId, NetworkCommand, NetworkEvent, Offense, OutboundRequest, PeerId,
     Refusal, RequestError, RequestId, Service,
 };
 use cassowary_types::{Decode, Encode, Epoch, Root, Timestamp};
@@ -45,7 +45,7 @@ pub struct Network {
     pub bans: BTreeMap<PeerId, String>,
     /// Each node with a peer that it protects from eviction.
     pub protections: BTreeSet<(PeerId, PeerId)>,
-    pub advertisements: BTreeMap<PeerId, HistoryCoverage>,
+    pub advertisements: BTreeMap<PeerId, AdvertisedHistory>,
     /// The nodes that refuse the queries that release 0.5.3 lacks.
     pub legacy_peers: BTreeSet<PeerId>,
     /// The queries that honest nodes have received.

@@ -7,7 +7,7 @@ use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_storage::{HistoryOptions, Retention, audit_history};
 use cassowary_testnet::hostile::history::Behaviour;
-use cassowary_types::p2p::HistoryCoverage;
+use cassowary_types::p2p::AdvertisedHistory;
 
 use crate::fixture::{FIXTURE, KEY_SEED, LAST_EPOCH, Node, get_anchor};
 use crate::network::Network;
@@ -146,9 +146,9 @@ fn node_with_a_gap_that_it_does_not_backfill_advertises_only_recent_history() {
     network.get_node(node).initialize(get_anchor(0));
     network.get_node(node).finalize(3);
     network.run_until_complete(node);
-    assert_eq!(network.advertisements[&node], HistoryCoverage::Complete);
+    assert_eq!(network.advertisements[&node], AdvertisedHistory::Complete);
     network.get_node(node).initialize(get_anchor(40));
     network.run_until_complete(node);
     assert!(network.nodes[&node].reader.get_coverage().is_verified(100));
-    assert_eq!(network.advertisements[&node], HistoryCoverage::Recent);
+    assert_eq!(network.advertisements[&node], AdvertisedHistory::Recent);
 }

@@ -13,7 +13,7 @@ use cassowary_network::{
 };
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{
-    HistoryCoverage, NetworkCommand, NetworkEvent, OutboundRequest, PeerId, Refusal, RequestId,
+    AdvertisedHistory, NetworkCommand, NetworkEvent, OutboundRequest, PeerId, Refusal, RequestId,
     Service, Verdict,
 };
 use cassowary_types::share::ShareRecord;
@@ -130,7 +130,7 @@ async fn serve_requests(
 ) -> anyhow::Result<()> {
     let mut recorder = AttackRecorder::new(options, identity);
     history.commands.send(NetworkCommand::AdvertiseShare(options.share)).await?;
-    history.commands.send(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete)).await?;
+    history.commands.send(NetworkCommand::AdvertiseHistory(AdvertisedHistory::Complete)).await?;
     let chunk_count = forger.build_announcement().anchor_slot / SLOTS_PER_CHUNK;
     let (mut peers, mut deceived_peers) = (BTreeSet::new(), BTreeSet::new());
     // Every node sends a request when it connects, and no hostile history peer does. A flood of

@@ -13,7 +13,7 @@ use cassowary_storage::{
     BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk, Retention,
     RetentionOptions, ShareOption,
 };
-use cassowary_types::p2p::{HistoryCoverage, NetworkCommand, PeerId};
+use cassowary_types::p2p::{AdvertisedHistory, NetworkCommand, PeerId};
 use cassowary_types::share::{Share, ShareRecord};
 use cassowary_types::{
     Checkpoint, Epoch, NetworkConfig, Root, Schedule, Timestamp, ValidatorIndex,

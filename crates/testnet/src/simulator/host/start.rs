@@ -114,7 +114,7 @@ impl Host {
             );
             driver.run_command(
                 ChannelId::History,
-                NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete),
+                NetworkCommand::AdvertiseHistory(AdvertisedHistory::Complete),
                 network,
             );
             if reading_host.is_some() {

@@ -109,7 +109,7 @@ impl SwarmNode {
     pub fn new_holder(history: History) -> Self {
         let mut node = Self::new(history, 0);
         node.held[ItemKind::Records] = (0..history.chunk_count).collect();
-        node.commands.push(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete));
+        node.commands.push(NetworkCommand::AdvertiseHistory(AdvertisedHistory::Complete));
         node
     }
 
@@ -138,7 +138,7 @@ impl SwarmNode {
             uploads,
             limits_mbit,
             held,
-            commands: vec![NetworkCommand::AdvertiseHistory(HistoryCoverage::Partial)],
+            commands: vec![NetworkCommand::AdvertiseHistory(AdvertisedHistory::Partial)],
             ..Self::new(history, seed)
         };
         self.download.set_missing(missing, &Inventory::default(), now);
@@ -229,7 +229,7 @@ impl SwarmNode {
             self.announcer.record_change();
             if self.download.get_missing().is_empty() && self.completion_time.is_none() {
                 self.completion_time = Some(now);
-                self.commands.push(NetworkCommand::AdvertiseHistory(HistoryCoverage::Complete));
+                self.commands.push(NetworkCommand::AdvertiseHistory(AdvertisedHistory::Complete));
             }
         }
         for action in self.download.poll_actions(now) {

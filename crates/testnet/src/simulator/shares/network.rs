@@ -6,7 +6,7 @@ use cassowary_network::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR
 use cassowary_protocol::history::{Holders, MIN_ANNOUNCED_COPIES, SearchPlanner};
 use cassowary_storage::ShareReport;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::p2p::HistoryCoverage;
+use cassowary_types::p2p::AdvertisedHistory;
 use cassowary_types::share::{Segment, Share, ShareRecord, encode_graffiti, is_segment_promised};
 use cassowary_types::{Gwei, Root, Timestamp};
 use rand::distr::weighted::WeightedIndex;
@@ -162,7 +162,7 @@ impl ShareNetwork {
     }
 
     fn advertise_share(&mut self, index: usize) {
-        self.peers.nodes[index].advertise_history(HistoryCoverage::Complete);
+        self.peers.nodes[index].advertise_history(AdvertisedHistory::Complete);
         self.peers.nodes[index].advertise_share(self.nodes[index].record);
     }
 
