@@ -37,11 +37,11 @@ impl Entry {
 }
 
 #[derive(Default)]
-pub struct StateCache {
+pub struct CheckpointCache {
     entries: BTreeMap<Checkpoint, Entry>,
 }
 
-impl StateCache {
+impl CheckpointCache {
     pub fn get_anchor(&mut self, checkpoint: Checkpoint, now: Timestamp) -> Option<&Anchor> {
         let entry = self.entries.get_mut(&checkpoint)?;
         entry.use_time = now;
@@ -116,7 +116,7 @@ mod tests {
             insert_time: now,
             use_time: now,
         };
-        let mut cache = StateCache::default();
+        let mut cache = CheckpointCache::default();
         (0..2).for_each(|epoch| cache.insert_entry(create_entry(epoch, Timestamp::ZERO)));
         for (now, has_capacity) in [(3 * MIN_RESIDENCE_TIME, false), (4 * MIN_RESIDENCE_TIME, true)]
         {
@@ -136,7 +136,7 @@ mod tests {
         };
         let capacity =
             (MAX_CACHED_STATE_BYTES / genesis.state.estimate_unshared_bytes(None)) as u64;
-        let mut cache = StateCache::default();
+        let mut cache = CheckpointCache::default();
         (0..capacity).for_each(|epoch| cache.insert(create_anchor(epoch), Timestamp::ZERO));
         assert!(!cache.has_capacity(DOWNLOAD_END_TIME / 2));
         assert!(cache.has_capacity(DOWNLOAD_END_TIME));

@@ -5,5 +5,5 @@ mod cache;
 mod download;
 
 pub use assembly::{encode_checkpoint_piece, encode_validator_keys};
-pub use cache::StateCache;
+pub use cache::CheckpointCache;
 pub use download::{CheckpointDownload, CheckpointError, REFUSAL_TIMEOUT};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cassowary_history::checkpoint::StateCache;
+use cassowary_history::checkpoint::CheckpointCache;
 use cassowary_history::messages::{CheckpointStatus, CheckpointStatusRequest};
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::{MAX_REPLAY_EPOCHS, SnapshotStore, get_first_served_epoch};
@@ -33,7 +33,7 @@ struct QueuedReplay {
 pub(super) struct ServedStates {
     snapshots: SnapshotStore,
     finalized: Option<Anchor>,
-    cache: StateCache,
+    cache: CheckpointCache,
     /// Replays sweep through these epochs in ascending order, so each continues from the state of the last.
     queue: BTreeMap<Epoch, QueuedReplay>,
     last_replay_epoch: Epoch,
