@@ -10,7 +10,7 @@ use cassowary_types::{Encode, Slot, TreeHash};
 use rayon::prelude::*;
 
 use super::keys::{KEYS_FILE, restore_anchor};
-use super::manifest::{Item, Location, Part};
+use super::manifest::{Item, ItemLocation, Part};
 use super::metadata::Metadata;
 use super::retention::RETENTION_FILE;
 use super::share_policy::SHARE_FILES;
@@ -169,7 +169,7 @@ impl Auditor<'_> {
     fn check_period(
         &self,
         request: PeriodRequest,
-        location: Location,
+        location: ItemLocation,
     ) -> Result<bool, HistoryError> {
         let (period, bytes) = (request.period, self.snapshot.read_item(request.period, location)?);
         match self.anchor.verify_period(request, bytes.into()) {

@@ -10,7 +10,9 @@ use cassowary_types::merkle::fold_branch;
 use cassowary_types::{BeaconBlockHeader, Period, Root, Slot};
 
 use super::HistoryOptions;
-use super::manifest::{CHUNK_COUNT, ChunkEntry, Item, ItemState, Location, Part, PeriodManifest};
+use super::manifest::{
+    CHUNK_COUNT, ChunkEntry, Item, ItemLocation, ItemState, Part, PeriodManifest,
+};
 use super::share_policy::SharePolicy;
 use crate::DiskFile;
 
@@ -370,7 +372,7 @@ impl HistoryCoverage {
     }
 
     /// Yields every stored item but the payloads, with its period.
-    pub(super) fn iter_locations(&self) -> impl Iterator<Item = (Period, Location)> + '_ {
+    pub(super) fn iter_locations(&self) -> impl Iterator<Item = (Period, ItemLocation)> + '_ {
         let manifests = (0..).zip(&self.manifests);
         manifests
             .flat_map(|(period, it)| it.iter_locations().map(move |location| (period, location)))

@@ -15,7 +15,7 @@ pub const RECORDS_FILE_ID: u64 = u64::MAX;
 pub const CHUNK_COUNT: usize = CHUNKS_PER_PERIOD as usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
-pub struct Location {
+pub struct ItemLocation {
     pub file_id: u64,
     pub extent: Extent,
     /// Names the contents. The checksum of each page covers it.
@@ -26,13 +26,13 @@ pub struct Location {
 pub enum ItemState {
     #[default]
     Absent,
-    Stored(Location),
+    Stored(ItemLocation),
     /// It was stored, so it is restored at any age.
     Damaged,
 }
 
 impl ItemState {
-    pub fn get_location(self) -> Option<Location> {
+    pub fn get_location(self) -> Option<ItemLocation> {
         match self {
             Self::Stored(location) => Some(location),
             Self::Absent | Self::Damaged => None,
@@ -68,7 +68,7 @@ impl Decode for ItemState {
         match bytes {
             [] => Ok(Self::Absent),
             [0] => Ok(Self::Damaged),
-            _ => Location::from_ssz_bytes(bytes).map(Self::Stored),
+            _ => ItemLocation::from_ssz_bytes(bytes).map(Self::Stored),
         }
     }
 }
@@ -79,7 +79,7 @@ pub enum Item {
     /// The roots, records or blocks of a chunk, or the record of a period.
     Data {
         period: Period,
-        location: Location,
+        location: ItemLocation,
     },
     Payload(Slot),
 }
@@ -111,7 +111,7 @@ impl Part {
     }
 
     /// Returns the length of the body at `location`, which a row table follows.
-    pub fn get_body_length(&self, location: Location) -> usize {
+    pub fn get_body_length(&self, location: ItemLocation) -> usize {
         let row_count = self.summary.block_slots.iter_slots(0).count();
         (location.extent.length as usize).saturating_sub(RowTable::get_encoded_length(row_count))
     }
@@ -204,14 +204,14 @@ impl Default for PeriodManifest {
 }
 
 impl PeriodManifest {
-    pub fn iter_locations(&self) -> impl Iterator<Item = Location> + '_ {
+    pub fn iter_locations(&self) -> impl Iterator<Item = ItemLocation> + '_ {
         let chunk_states = self.chunks.iter().flat_map(|entry| {
             entry.parts.iter().flat_map(|part| [part.records, part.blocks]).chain([entry.roots])
         });
         chunk_states.chain([self.record]).filter_map(ItemState::get_location)
     }
 
-    pub fn mark_damaged(&mut self, location: Location) {
+    pub fn mark_damaged(&mut self, location: ItemLocation) {
         let chunk_states = self.chunks.iter_mut().flat_map(|entry| {
             let parts = entry.parts.iter_mut();
             parts.flat_map(|part| [&mut part.records, &mut part.blocks]).chain([&mut entry.roots])

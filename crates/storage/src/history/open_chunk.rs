@@ -13,14 +13,14 @@ use cassowary_types::{
 };
 
 use super::HistoryError;
-use super::manifest::{Item, Location, Part};
+use super::manifest::{Item, ItemLocation, Part};
 use super::snapshot::Snapshot;
 
 /// The records or the blocks of a part, with their index.
 pub struct OpenChunk<'a> {
     snapshot: &'a Snapshot<'a>,
     pub part: &'a Part,
-    location: Location,
+    location: ItemLocation,
     pub index: Arc<ChunkIndex>,
     /// The subtree of the previous branch, with its slots. The next branch is usually in it too.
     subtree: Cell<Option<(Range<Slot>, MerkleTree)>>,
@@ -41,7 +41,7 @@ impl Snapshot<'_> {
     fn open_part<'a>(
         &'a self,
         part: &'a Part,
-        location: Location,
+        location: ItemLocation,
     ) -> Result<OpenChunk<'a>, HistoryError> {
         let (summary, request) = (&part.summary, part.summary.get_request());
         let cache = match part.records.get_location() == Some(location) {

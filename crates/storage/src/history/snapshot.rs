@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 
 use super::cache::Cache;
 use super::limits::{CHUNK_INDEX_CACHE_SIZE, TRUSTED_STATE_CACHE_SIZE};
-use super::manifest::{Item, ItemState, Location, Part};
+use super::manifest::{Item, ItemLocation, ItemState, Part};
 use super::open_chunk::OpenChunk;
 use super::policy::ItemKey;
 use super::proof::TrustedState;
@@ -113,7 +113,7 @@ impl Snapshot<'_> {
     pub fn read_range(
         &self,
         period: Period,
-        location: Location,
+        location: ItemLocation,
         range: Range<usize>,
     ) -> Result<Vec<u8>, HistoryError> {
         let file = self.coverage.files.get(&location.file_id);
@@ -123,7 +123,11 @@ impl Snapshot<'_> {
             .ok_or_else(|| self.shared.invalidate(Item::Data { period, location }))
     }
 
-    pub fn read_item(&self, period: Period, location: Location) -> Result<Vec<u8>, HistoryError> {
+    pub fn read_item(
+        &self,
+        period: Period,
+        location: ItemLocation,
+    ) -> Result<Vec<u8>, HistoryError> {
         self.read_range(period, location, location.extent.get_full_range())
     }
 

@@ -20,7 +20,7 @@ pub use self::archive::BlockSource;
 pub(super) use self::migration::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, needs_migration};
 use super::free_space::FreeSpace;
 use super::keys::KeysFile;
-use super::manifest::{BLOCKS_FILE_ID, Item, ItemState, Location, RECORDS_FILE_ID};
+use super::manifest::{BLOCKS_FILE_ID, Item, ItemLocation, ItemState, RECORDS_FILE_ID};
 use super::manifest_log::ManifestLog;
 use super::metadata::Metadata;
 use super::snapshot::{Shared, Snapshot};
@@ -213,7 +213,7 @@ impl HistoryStore {
         }
         self.staged.files.insert(file_id, file);
         self.unsynced_file_ids.insert(file_id);
-        Ok(ItemState::Stored(Location { file_id, extent, tag }))
+        Ok(ItemState::Stored(ItemLocation { file_id, extent, tag }))
     }
 
     /// Stores `period`, unless the same or a better update is stored. Later signatures are better.

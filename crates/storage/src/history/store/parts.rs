@@ -9,7 +9,7 @@ use cassowary_types::Encode;
 use super::{HistoryStore, ItemKind};
 use crate::StorageError;
 use crate::history::accept_unavailable;
-use crate::history::manifest::{BLOCKS_FILE_ID, Item, ItemState, Location, Part};
+use crate::history::manifest::{BLOCKS_FILE_ID, Item, ItemLocation, ItemState, Part};
 
 /// Returns the union of `chunk` and the stored `body` with `summary`, if it is one part.
 fn join_chunks(
@@ -30,7 +30,7 @@ fn join_chunks(
 pub(super) enum PartBlocks<'a> {
     Absent,
     Unwritten(&'a VerifiedChunk),
-    Stored(Location),
+    Stored(ItemLocation),
 }
 
 impl HistoryStore {

@@ -219,7 +219,7 @@ fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
 
 /// Flips a bit of the item in `state`.
 fn damage_item(coverage: &HistoryCoverage, state: manifest::ItemState) {
-    let manifest::Location { file_id, extent, .. } = state.get_location().unwrap();
+    let manifest::ItemLocation { file_id, extent, .. } = state.get_location().unwrap();
     let (file, mut byte) = (&coverage.files[&file_id], [0]);
     file.read_at(extent.offset, &mut byte).unwrap();
     file.write_at(extent.offset, &[byte[0] ^ 1]).unwrap();

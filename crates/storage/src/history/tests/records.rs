@@ -192,7 +192,7 @@ fn records_without_blocks_that_are_damaged_or_forged_on_disk_are_fetched_again()
         let disk = Arc::<MemoryDisk>::default();
         let coverage = create_record_holder(700, disk.clone()).get_reader().get_coverage();
         let records = get_part(&coverage, 1).records;
-        let manifest::Location { file_id, extent, tag } = records.get_location().unwrap();
+        let manifest::ItemLocation { file_id, extent, tag } = records.get_location().unwrap();
         let file = &*coverage.files[&file_id];
         let mut bytes = extent.read(file, tag, extent.get_full_range()).unwrap().unwrap();
         bytes[50_000] ^= 1;

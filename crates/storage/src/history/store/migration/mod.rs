@@ -24,7 +24,7 @@ use super::parts::PartBlocks;
 use super::{HistoryStore, RECORDS_FILE};
 use crate::history::HistoryOptions;
 use crate::history::coverage::get_chunk_slots;
-use crate::history::manifest::{ItemState, Location};
+use crate::history::manifest::{ItemLocation, ItemState};
 use crate::history::manifest_log::MANIFEST_FILES;
 use crate::history::metadata::{Metadata, StoredAnchor};
 use crate::{Disk, StorageError};
@@ -134,7 +134,8 @@ impl HistoryStore {
         if let Some(version_2::PeriodEntry { location: (file_id, extent), signature_slot }) =
             old.record
         {
-            manifest.record = ItemState::Stored(Location { file_id, extent, tag: period * 2 + 1 });
+            manifest.record =
+                ItemState::Stored(ItemLocation { file_id, extent, tag: period * 2 + 1 });
             manifest.signature_slot = signature_slot;
         }
         for (entry, (slots, _)) in manifest.chunks.iter_mut().zip(&old.payloads) {
@@ -142,7 +143,7 @@ impl HistoryStore {
         }
         let restore_chunk = |entry: &version_2::ChunkEntry| {
             let ((file_id, extent), index) = (entry.location, entry.index);
-            let location = Location { file_id, extent, tag: index * 2 };
+            let location = ItemLocation { file_id, extent, tag: index * 2 };
             let file = self.staged.files.get(&file_id);
             let body = file.map_or(Ok(None), |it| {
                 extent.read(&**it, location.tag, 0..entry.body_length as usize)

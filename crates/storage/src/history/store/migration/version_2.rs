@@ -20,7 +20,7 @@ pub const SUFFIX_PREFIX: &str = "chunk-suffix-";
 const MANIFEST_COPY_BYTES: u64 = 12 * 1024;
 
 /// The id of a data file, and the extent in it.
-type Location = (u64, Extent);
+type ItemLocation = (u64, Extent);
 
 #[derive(Decode)]
 pub struct Manifest {
@@ -33,14 +33,14 @@ pub struct Manifest {
 
 #[derive(Clone, Copy, Decode)]
 pub struct PeriodEntry {
-    pub location: Location,
+    pub location: ItemLocation,
     pub signature_slot: Slot,
 }
 
 #[derive(Decode)]
 pub struct ChunkEntry {
     pub index: u64,
-    pub location: Location,
+    pub location: ItemLocation,
     pub body_length: u32,
     pub summary: ChunkSummary,
 }
