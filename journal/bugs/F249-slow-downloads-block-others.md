@@ -21,6 +21,8 @@ A third test found that each class had its own queue of 256. Four full ones exce
 
 ## Final design
 
+It replaces the size classes and their tests, which the paragraphs above, F381 and F382 name.
+
 1. **A waiting download holds no piece.** A read task writes what the socket takes, and the next one reads the interrupted piece again. The size classes, their queues and their eviction rules are gone.
    512 downloads run at once, and client addresses share them like event streams.
 2. **That alone was worse on a full uplink** (middle column). With less than one packet of queue for each flow, TCP starved most flows until the write timeout.

@@ -14,6 +14,6 @@ answer comes from such a page.
 Cost: a start reads all stored history once, on one low-priority worker. A commit with payloads syncs one more file. Release
 0.4.0 ignores the new files, so the format version stays 2.
 
-Tests: `damage_that_nobody_reads_is_withdrawn_after_a_start_and_after_new_finality` in `cassowary-testnet`, and
+Tests: `damage_that_nobody_reads_is_invalidated_after_a_start_and_after_new_finality` in `cassowary-testnet`, and
 `damage_to_either_payload_table_loses_no_payload` and `damage_to_one_metadata_copy_loses_nothing_and_fails_one_audit` in
 `cassowary-storage`.

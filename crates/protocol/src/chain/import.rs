@@ -102,7 +102,7 @@ impl Chain {
                     let is_requested = origin == Origin::Fork && !is_fork_work;
                     let origin = if is_requested { Origin::Requested } else { origin };
                     let outcome = self.run_with_fork_budget(is_fork_work, |chain| {
-                        chain.apply_and_hold(root, &block, post_state, current_slot, origin)
+                        chain.apply_and_store(root, &block, post_state, current_slot, origin)
                     })?;
                     self.surplus.charge((is_surplus && outcome == ImportOutcome::Imported).into());
                     if is_fork_work {
@@ -224,7 +224,7 @@ impl Chain {
         Ok(cost)
     }
 
-    fn apply_and_hold(
+    fn apply_and_store(
         &mut self,
         root: Root,
         block: &Arc<SignedBeaconBlock>,
