@@ -188,8 +188,21 @@ impl SignedExecutionPayloadEnvelope {
         self.verify_with_hash(self.message.payload.compute_hash(), block_root, bid, signer, config)
     }
 
-    /// Is `verify` for an envelope whose payload, with its transactions, has the hash `payload_hash`.
-    pub fn verify_with_hash(
+    /// Is `verify` for a decoded prefix. `header` describes its transactions, and is `None` if they are malformed.
+    pub fn verify_with_header(
+        &self,
+        header: Option<&crate::PayloadHeader>,
+        block_root: Root,
+        bid: &ExecutionPayloadBid,
+        signer: &crate::PublicKey,
+        config: &crate::NetworkConfig,
+    ) -> Result<(), EnvelopeError> {
+        let hash = header.and_then(crate::PayloadHeader::compute_payload_hash);
+        let hash = hash.ok_or(EnvelopeError::FieldMismatch("transactions"))?;
+        self.verify_with_hash(hash, block_root, bid, signer, config)
+    }
+
+    fn verify_with_hash(
         &self,
         payload_hash: Root,
         block_root: Root,
@@ -202,7 +215,7 @@ impl SignedExecutionPayloadEnvelope {
         is_valid.then_some(()).ok_or(EnvelopeError::InvalidSignature)
     }
 
-    /// Is `verify_with_hash` without the check of the signature. Returns the signed message.
+    /// Is `verify` for a payload with `payload_hash`, without the check of the signature. Returns the signed message.
     pub fn check_fields(
         &self,
         payload_hash: Root,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use cassowary_state::{BeaconState, check_bid_funds};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Domain, EnvelopeError, ExecutionPayloadBid, NetworkConfig, PayloadHeader, PublicKey, Root,
+    Domain, ExecutionPayloadBid, NetworkConfig, PayloadHeader, PublicKey, Root,
     SignedExecutionPayloadBid, SignedExecutionPayloadEnvelope, Slot, TreeHash, get_epoch,
     read_system_time,
 };
@@ -162,10 +162,8 @@ fn check_envelope(
 ) -> ApiResult<SubmissionStatus> {
     let root = envelope.message.beacon_block_root;
     let (bid, signer) = read_bid_and_signer(server, root)?;
-    let hash = PayloadHeader::from_envelope_bytes(&body).and_then(|it| it.compute_payload_hash());
-    let result = hash
-        .ok_or(EnvelopeError::FieldMismatch("transactions"))
-        .and_then(|hash| envelope.verify_with_hash(hash, root, &bid, &signer, &server.config));
+    let header = PayloadHeader::from_envelope_bytes(&body);
+    let result = envelope.verify_with_header(header.as_ref(), root, &bid, &signer, &server.config);
     result.map_err(|error| ApiError::BadRequest(error.to_string()))?;
     let store = &server.chain_store;
     let is_archived = store.get_slot_and_parent(root).is_none();

@@ -108,9 +108,7 @@ impl Chain {
         if header.as_ref().is_some_and(|header| header.transaction_bytes > limit) {
             return Err(ImportOutcome::Invalid(EnvelopeError::TooLarge(limit).into()));
         }
-        (header.and_then(|header| header.compute_payload_hash()))
-            .ok_or(EnvelopeError::FieldMismatch("transactions"))
-            .and_then(|hash| envelope.verify_with_hash(hash, root, &bid, signer, &self.config))
+        (envelope.verify_with_header(header.as_deref(), root, &bid, signer, &self.config))
             .map_err(|error| ImportOutcome::Invalid(error.into()))?;
         Ok(bid)
     }
