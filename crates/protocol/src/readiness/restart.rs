@@ -46,6 +46,11 @@ impl Clocks {
         self.system_time > self.extrapolate_time(last) + get_max_call_gap(config)
     }
 
+    /// Returns whether the system clock has lost over half a slot to the boot clock since `last`.
+    pub fn has_fallen_behind(self, config: &NetworkConfig, last: LastCurrent) -> bool {
+        self.system_time + config.get_slot_duration() / 2 < self.extrapolate_time(last)
+    }
+
     /// Returns the later slot of the two clocks, if both put `last` in the recent slots.
     pub fn find_quick_start_slot(self, config: &NetworkConfig, last: LastCurrent) -> Option<Slot> {
         let clock_slot = config.get_slot_at(self.system_time);

@@ -170,7 +170,10 @@ impl Wait {
             }
             (Freshness::Slot, false) => {
                 let are_keys_current = inputs.keys.is_empty() || inputs.keys.is_current();
-                let needs_live_votes = !(inputs.is_record_current && are_keys_current);
+                let is_clock_slow =
+                    self.last_current.is_some_and(|it| inputs.clocks.has_fallen_behind(config, it));
+                let needs_live_votes =
+                    is_clock_slow || !(inputs.is_record_current && are_keys_current);
                 self.freshness = Freshness::Clock { needs_live_votes };
             }
         }

@@ -403,3 +403,23 @@ mod known_issues {
         assert_ne!(network.get_state_name(2), "clock_mismatch", "the node has stopped");
     }
 }
+
+#[test]
+fn node_whose_clock_was_set_back_since_its_marker_counts_no_stored_votes() {
+    crate::select_version_1();
+    let mut network = Network::new(&[27, 73, 0]);
+    network.run_slots(10);
+    network.stop_node(2);
+    network.run_slots(8);
+    network.run_steps(8);
+    network.hosts[1].side = 1;
+    network.run_steps(6);
+    network.hosts[2].clock_offset_slots = -2;
+    network.hosts[0].clock_offset_slots = -2;
+    network.start_node(2);
+    network.run_slots(8);
+    assert!(network.hosts[2].first_snapshot.is_none());
+    network.hosts.iter_mut().for_each(|host| (host.side, host.clock_offset_slots) = (0, 0));
+    network.run_slots(8);
+    assert_eq!(network.get_snapshot(2).head.root, network.get_snapshot(1).head.root);
+}

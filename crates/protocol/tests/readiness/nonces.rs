@@ -24,6 +24,8 @@ pub fn replay_gossip(age_slots: u64) -> Network {
     for host in &mut network.hosts[..2] {
         (host.side, host.clock_offset_slots) = (1, -3 - age_slots as i64);
     }
+    // The peer must not notice `age_slots` either.
+    network.hosts[1].is_boot_clock_offset = true;
     network.hosts[0].inputs = Some(Vec::new());
     network.reboot_node(0, backup);
     network.run_slots(3);
