@@ -135,3 +135,25 @@ by one run each, which is within the variation above unless the difference is la
   connected holder was never asked. Peers that refused are now asked last.
 - Not built: a priority for pieces in the bandwidth limit, compressed pieces, and more peers for firewalled joiners. The joiners
   that take longest to verify are mostly those that start first, and of these mostly the firewalled ones.
+
+## A million validators
+
+One joiner under BLS, with 1,000,000 active of 2,030,000 validators and a checkpoint 64 epochs old. One holder on a home link had the history.
+Two development builds took 30.6 and 36.0 s to the head, and a release build 36.0 s, against a target of 30.
+
+| Phase | Seconds | Change |
+| --- | --- | --- |
+| The holder replays the state | About 5; over 20 on a machine with a load of 120, since its workers have a low priority | Only the last replayed state is hashed. Waiting epochs are served in ascending order, so each replay continues the last |
+| Download: 50 MB of keys that genesis lacks, and 8.8 MB of other fields | 6 to 7 | Keys come from any peer that has them, since they do not depend on the checkpoint |
+| Key hints, and storing the state | 1 to 2 | [Eight square roots at a time](key-hints.md): 2.6 CPU s in place of 15.5 |
+| 2,048 blocks of 10 KB | 17 to 23 | [Covered blocks](covered-blocks.md); deposits' proofs (13 CPU s) are verified beside them |
+| The first report | 0 to 3 | In one run it came only with the next slot. Two traced runs did not reproduce that |
+
+The blocks are bound by their requests: each response has about 100, and the next request leaves when it has arrived. That took 0.6 s, beside a backfill from the same holder.
+The queue therefore never fills, and each job verifies its tail for only 100 blocks.
+
+Not built, by expected gain:
+
+- Several outstanding requests for finalized blocks. Each needs an end slot, so that a truncated response leaves no gap.
+- Deferring the backfill until the node has the head.
+- The joiner fetches the nearest snapshot and replays it itself. All joiners would then share 9 states. Today 65 checkpoints cost 4 home holders at least 24 s of upload.

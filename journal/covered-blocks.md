@@ -57,9 +57,18 @@ simulator family runs it.
 
 Without the last change, one response arrived for every two steps of 128 blocks, so the queue never filled and a job had 400 blocks.
 
-The stand-in rose from 2,079 to 2,459 blocks a second, since the head thread no longer sums keys. Its peak memory rose from 123 to 193 MiB.
+Release builds on 4 reserved cores, alternately, in blocks a second:
+
+| Scheme | Before | After |
+| --- | --- | --- |
+| BLS | 327, 279, 351; 129 to 134 MiB | 1,358, 1,326, 1,578; 163 to 171 MiB |
+| Stand-in | 2,160 | 1,837, 1,552, 1,806 |
+
+**The target of 2,000 is missed.** A block costs 2.2 to 2.5 ms of CPU time. By estimate, 0.6 are for the proposer's signature, about 1 for the two transitions, and the rest for the
+jobs' tails, archiving and the concurrent backfill of payloads. The stand-in has no signatures to save, and pays for the second transition.
 
 ## What stays slow
 
 - Below two thirds of participation nothing is covered. The job then wastes a tenth, and the blocks take the old path.
+- Only one request for finalized blocks is outstanding, and a response has 1 MiB. With a million validators that is 100 blocks, so a home link delivers about 140 a second.
 - One forged signature makes the job repeat the blocks before it once. Up to 32 blocks are then verified in full to name the sender.

@@ -4,8 +4,7 @@
 
 Release 0.5.3 downloaded every block (1,534 bytes a slot) and checked every proposer's signature, which was 97% of a backfill under BLS.
 A proof needs a fifth of those bytes and none of the signatures. The targets are 1,080,000 slots in 3 s on 4 cores under BLS (1.5 s with the
-stand-in), and 13,000,000 in 20 s and the same memory. **The time and memory targets were missed in these runs**, on a machine with a load of 110 to 235
-on 32 virtual cores. No run on an idle machine exists yet.
+stand-in), and 13,000,000 in 20 s and the same memory. The times are met, and **the memory target is missed**.
 
 ## Decisions
 
@@ -22,24 +21,25 @@ on 32 virtual cores. No run on an idle machine exists yet.
 
 ## Measurements
 
-`bench backfill`, release build, a joiner on 4 cores and the holders on 2 others. The last 16,384 slots have blocks, and 8,192 have payloads of about 1 KB.
-Rows with 1,024 validators used one holder and tmpfs, and the others two holders and a disk. The four rows ran in turn, three times.
+`bench backfill`, release builds, a joiner on 4 reserved cores and the holders on 4 others, on tmpfs. The last 16,384 slots have blocks, and 8,192 have payloads of about 1 KB.
+The builds alternated, except at 13,000,000 slots. The figures in brackets are from a round that other work disturbed.
 
-| Slots | Scheme, validators | Seconds | CPU seconds | Peak MiB |
-| --- | --- | --- | --- | --- |
-| 1,080,000 | Stand-in, 300,000 | 3.7, 8.4, 4.9 | 6.8, 7.7, 6.4 | 92 to 99 |
-| 1,080,000 | BLS, 300,000 | 7.2, 15.7, 10.5 | 20.3, 24.0, 22.0 | 110 to 121 |
-| 1,080,000 | BLS, 1,024 | 4.6, 11.6, 4.9 | 14.6, 14.9, 13.2 | 59 to 64 |
-| 13,000,000 | BLS, 1,024 | 55, 69, 32 | 91, 88, 77 | 135 to 149 |
+| Slots | Scheme, validators | Before the last two changes below | After |
+| --- | --- | --- | --- |
+| 1,080,000 | Stand-in, 300,000 | 1.37, 1.17, (3.7) s; 3.3 to 3.7 CPU s | 1.50, 1.44, 1.29 s; 3.6 to 4.0 CPU s |
+| 1,080,000 | BLS, 300,000 | 3.09, 3.12, (9.0) s; 9.7 to 9.8 CPU s | 2.46, 2.73, 2.44 s; 7.6 to 8.1 CPU s |
+| 13,000,000 | BLS, 1,024 | 22.2 s; 56 CPU s; 132 MiB | 14.5, 15.4 s; 41 to 43 CPU s; 105 to 110 MiB |
 
-At 13,000,000 slots, the responses had 302 bytes a slot, and the data directory 355 to 360. At 1,080,000 they had 307 to 316, and the directory 370 to 373 with
-1,024 validators, or 401 to 416 with 300,000, since it includes the states and keys.
+No change explains the shorter time at 13,000,000 slots. The slower run spent 10.7 s of its one write job in the kernel's allocation of pages.
+The second build also takes its multi-buffer SHA-256 from `hashtree`. Earlier figures, up to 69 s, came from a machine with a load of over 100.
 
 | Change | Gain by itself |
 | --- | --- |
 | Payloads' signatures in batches of 32 | Not isolated. With 1,024 validators, CPU time fell from 21.0 and 22.4 s to 13.2 to 14.9. The request tracker, the masks and the number of holders changed too, and the profile showed BLS as most of it. |
 | Masks for each period, in place of passes over all entries | Not isolated. A history of 13,000,000 mostly skipped slots spent over a third of 41 CPU seconds in such passes after the commit alone had masks. With all of them, the full history spends about 1.5 s in the two that its profile still lists. |
 | One rank for neighbouring chunks | Not measured. It has no effect up to 4,608 chunks. |
+| One pairing for all payloads of a builder in a batch | 9.8 to 9.2 CPU s under BLS, in one run of a development build |
+| The manifest's compaction writes one period at a time | 27 MB less at 13,000,000 slots |
 
 ## Profile and roofline
 
@@ -52,12 +52,24 @@ One run of the latter, of 74 CPU seconds, spent:
 | Other work of the verifier and the store | 30 | Records are copied four times, and each step of the hashing allocates. Hashing columns in fixed buffers would remove much of it. |
 | Transport | 13 | |
 | The service thread | 8 | 2.3 s compare 4,096 candidates for each request |
-| BLS of the retained payloads | 7 | One pairing for each builder instead of each message. On paper that gains a sixth at 32 payloads a response, and more with longer ones. |
+| BLS of the retained payloads | 7 | Hashing to the curve and the subgroup check remain, at 0.3 ms a payload |
 
-The payloads' signatures do not depend on the length, so they are half of a join of 1,080,000 slots under BLS. They also start only once their records are stored. With 300,000 validators,
-an earlier profile showed 9 more CPU seconds outside the history's threads, mostly for decompressing keys.
+Memory still grows by 0.67 KB a chunk, or 34 MB for 13,000,000 slots. That is the manifest's entries, of which 160 bytes are roots, so packing could at most halve it.
+The same memory at any length needs manifests that load on demand. Every reader of the coverage would then have to handle a disk read, so that was not built.
 
-Memory grows by about 1.6 KB a chunk during a join, of which the manifest's entries explain 0.66 KB by their sizes. The same memory at any length needs manifests that load on demand.
+## Mass joins
+
+Records make `links/small-join` three times as fast, and it [misses its bounds](../docs/performance.md#a-mass-join). The bound to verified is now 6.8 s, which is less than the slowest joiner needs
+for its checkpoint and head. `links/home-join` passed on 12 cores, but they were up to 99% busy: its p99s were 16.4 s to the head, 17.6 to verified and 37.5 to the share, with the same bounds.
+
+These joins fetched every block, and were not repeated. One run each. Unless stated, the history's payloads have 1 KB.
+
+| p99 in s | Head | Verified | Bound |
+| --- | --- | --- | --- |
+| `links/home-join-payloads`, on 7 hosts: payloads of live sizes, 862 MB | 12.1 | 136 | 115 |
+| `links/hard-join`: hostile peers, firewalls and a killed holder | 9.2 | 44.6 | 30.9 |
+| `hosts/outnumbered-join`, on 80 hosts, with emulated site delays: 300 joiners among 400 hostile peers | 9.6 | 100 | 71.5 |
+| `simulate-join --joiners 300 --chunks 4219 --arrival-seconds 60 --followers 200 --seed 77` | | 290 | 267 |
 
 ## Wrong guesses
 
