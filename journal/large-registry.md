@@ -1,0 +1,40 @@
+# A registry of millions
+
+## Problem
+
+With 1,000,000 active of 1,740,000 validators, a follower took 296 MiB, 329 at its peak, and block to head had a p99 of 342 ms.
+
+I expected the epoch transition in that tail. The cause was the state cache. One state exceeded its budget, so it evicted the checkpoint states, and the head thread
+replayed 256 blocks to regenerate 12 of them. The cache now leaves its oldest state out of the budget, since the others share most of its chunks.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| **Compressed chunks** of balances, stakes, owners and activation and exit epochs | All cached states together then take 38 MiB; one plain column takes 15. A word is still read directly. An epoch pays 6 ms to compress the balances and 2.3 ms to expand them |
+| The same in a single pass | No faster. AVX-512 was not tried |
+| **States and snapshots are read and written as streams** | No buffer of a whole state |
+| **Vote weights of 16 bits; a key index of 3.4 bytes a key** | Fork choice takes 20 MiB at two million, and the index 7 |
+| **Finality frees old shufflings and balance lists, and trims the heap** | The trim alone returns 10 MiB |
+| Exited validators' keys in a mapped file | Not built. It saves 46 MiB at two million, but reading a key could then fail, or return damaged bytes |
+| Reward masks of 4 bits in the monitor | Not built. The monitor's rewards and shuffling add 30 MiB to a node with keys |
+
+## Measured
+
+Single runs of the development profile on a busy machine, with 6 nodes and slots of 2 or 3 s.
+
+| A follower | PSS, MiB | Peak, MiB |
+| --- | --- | --- |
+| Stand-in, 1,740,000 registered: before; after the cache, the columns and the streams | 296; 218 | 329; 242 |
+| BLS, 1,000,000 registered | 178 to 185 | |
+| BLS, 1,000,000 active of 2,030,000 | **260 to 270** | 296 |
+
+The last row misses the target of 256. Keys take 93 MiB of it, their hints 46, states 38, fork choice 20, shufflings 12 to 16 and the key index 7, which sum to about 220.
+Block to head took 4.5 ms at the median and 38 at the p99 there.
+
+## Many keys, and restarts
+
+`find_key_offset` took 31% of the CPU time of a node with 330,000 keys. With a table indexed by validator, that node's slot fell from 208 to 256 ms to 137 to 154.
+
+A start loaded its anchor twice, and loading keys was quadratic. Its replay also checked the proofs of possession of all deposits again, 180 ms an epoch under heavy churn.
+A stored block may hold an invalid proof, which changes the state, so a replay cannot simply skip them. It assumes that they are valid, compares the last state root, and checks them only if that differs.
