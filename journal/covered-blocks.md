@@ -61,11 +61,11 @@ Release builds on 4 reserved cores, alternately, in blocks a second:
 
 | Scheme | Before | After |
 | --- | --- | --- |
-| BLS | 327, 279, 351; 129 to 134 MiB | 1,358, 1,326, 1,578; 163 to 171 MiB |
-| Stand-in | 2,160 | 1,837, 1,552, 1,806 |
+| BLS | 327, 279, 351; 129 to 134 MiB | 1,358, 1,326, 1,578, 1,631; 163 to 171 MiB |
+| Stand-in | 2,160, 2,406, 2,501 | 1,837, 1,552, 1,806, 1,716, 1,946 |
 
 **The target of 2,000 is missed.** A block costs 2.2 to 2.5 ms of CPU time. By estimate, 0.6 are for the proposer's signature, about 1 for the two transitions, and the rest for the
-jobs' tails, archiving and the concurrent backfill of payloads. The stand-in has no signatures to save, and pays for the second transition.
+jobs' tails, archiving and the concurrent backfill of payloads. The stand-in has no signatures to save, and is a quarter slower. It keeps this path so that the simulator tests it.
 
 ## What stays slow
 

@@ -28,7 +28,7 @@ The builds alternated, except at 13,000,000 slots. The figures in brackets are f
 | --- | --- | --- | --- |
 | 1,080,000 | Stand-in, 300,000 | 1.37, 1.17, (3.7) s; 3.3 to 3.7 CPU s | 1.50, 1.44, 1.29 s; 3.6 to 4.0 CPU s |
 | 1,080,000 | BLS, 300,000 | 3.09, 3.12, (9.0) s; 9.7 to 9.8 CPU s | 2.46, 2.73, 2.44 s; 7.6 to 8.1 CPU s |
-| 13,000,000 | BLS, 1,024 | 22.2 s; 56 CPU s; 132 MiB | 14.5, 15.4 s; 41 to 43 CPU s; 105 to 110 MiB |
+| 13,000,000 | BLS, 1,024 | 22.2 s; 56 CPU s; 132 MiB | 14.5, 15.4, 11.4 s; 36 to 43 CPU s; 103 to 110 MiB |
 
 No change explains the shorter time at 13,000,000 slots. The slower run spent 10.7 s of its one write job in the kernel's allocation of pages.
 The second build also takes its multi-buffer SHA-256 from `hashtree`. Earlier figures, up to 69 s, came from a machine with a load of over 100.
@@ -59,7 +59,7 @@ The same memory at any length needs manifests that load on demand. Every reader 
 
 ## Mass joins
 
-Records make `links/small-join` three times as fast, and it [misses its bounds](../docs/performance.md#a-mass-join). The bound to verified is now 6.8 s, which is less than the slowest joiner needs
+Records make `links/small-join` three times as fast, and it [misses its bounds](../docs/performance.md#a-mass-join). The slowest joiner ends 6 and 10 s after them, against 9 s in 0.5.3. The bound to verified is now 6.8 s, which is less than the slowest joiner needs
 for its checkpoint and head. `links/home-join` passed on 12 cores, but they were up to 99% busy: its p99s were 16.4 s to the head, 17.6 to verified and 37.5 to the share, with the same bounds.
 
 These joins fetched every block, and were not repeated. One run each. Unless stated, the history's payloads have 1 KB.
