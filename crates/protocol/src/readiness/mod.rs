@@ -105,7 +105,11 @@ fn begin_wait(
     let quick_slot = last_current
         .filter(|_| (keys.is_empty() || keys.is_current()) && proven_slot <= clock_slot)
         .and_then(|last| clocks.find_quick_start_slot(chain.get_config(), last));
-    let first_slot = quick_slot.unwrap_or(clock_slot).max(proven_slot);
+    // Without a nonce, only the boot clock shows a lag. It is bounded, since a fast clock can have been corrected.
+    let boot_slot = (last_current.filter(|_| !crate::votes::has_challenges(chain, clock_slot)))
+        .map_or(0, |last| clocks.extrapolate_slot(chain.get_config(), last))
+        .clamp(clock_slot, clock_slot + MAX_UNPROVEN_LAG_SLOTS);
+    let first_slot = quick_slot.unwrap_or(boot_slot).max(proven_slot);
     let start_slot = chain.get_head().slot.clamp(first_slot, first_slot + MAX_UNPROVEN_LAG_SLOTS);
     Wait::new(chain, last_current, start_slot, quick_slot.is_some(), clocks)
 }

@@ -51,10 +51,15 @@ impl Clocks {
         self.system_time + config.get_slot_duration() / 2 < self.extrapolate_time(last)
     }
 
+    /// Returns the slot that the boot clock yields, counted from `last`.
+    pub fn extrapolate_slot(self, config: &NetworkConfig, last: LastCurrent) -> Slot {
+        config.get_slot_at(self.extrapolate_time(last))
+    }
+
     /// Returns the later slot of the two clocks, if both put `last` in the recent slots.
     pub fn find_quick_start_slot(self, config: &NetworkConfig, last: LastCurrent) -> Option<Slot> {
         let clock_slot = config.get_slot_at(self.system_time);
-        let slot = clock_slot.max(config.get_slot_at(self.extrapolate_time(last)));
+        let slot = clock_slot.max(self.extrapolate_slot(config, last));
         let is_recent = last.slot <= clock_slot && slot - last.slot < get_recent_slot_count(config);
         (is_recent && !self.has_jumped(config, last)).then_some(slot)
     }

@@ -257,7 +257,7 @@ impl Wait {
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
-        WaitInputs { relay, clocks, .. }: &WaitInputs,
+        WaitInputs { relay, clocks, is_new_node, .. }: &WaitInputs,
         is_quick: bool,
     ) {
         let clock_slot = chain.get_config().get_slot_at(clocks.system_time);
@@ -266,6 +266,8 @@ impl Wait {
         presence.retain(|(data, _)| {
             is_evidence(chain, self.start_slot, data.slot, data.head_root)
                 && has_reached(chain, data.finalized)
+                // A new node has no fence that would withhold its reports until a block proves that finality.
+                && !(*is_new_node && data.finalized.epoch > chain.get_finalized().epoch)
         });
         // A node that has lost nothing needs votes only to see that its peers are not stale.
         let start_slot = self.start_slot.saturating_sub(is_quick.into());

@@ -423,3 +423,22 @@ fn node_whose_clock_was_set_back_since_its_marker_counts_no_stored_votes() {
     network.run_slots(8);
     assert_eq!(network.get_snapshot(2).head.root, network.get_snapshot(1).head.root);
 }
+
+#[test]
+fn node_whose_clock_was_set_back_since_its_marker_counts_no_gossip_from_before_its_start() {
+    crate::select_version_1();
+    let mut network = Network::new(&[27, 73, 0]);
+    network.run_slots(10);
+    network.stop_node(2);
+    network.run_slots(8);
+    network.run_steps(8);
+    let old_vote = network.hosts[1].ptc_votes.last().unwrap().clone();
+    network.hosts[1].side = 1;
+    network.run_steps(16);
+    (network.hosts[0].clock_offset_slots, network.hosts[2].clock_offset_slots) = (-3, -3);
+    network.start_node(2);
+    network.run_steps(18);
+    network.send_gossip(2, cassowary_types::p2p::Topic::PtcVote, old_vote);
+    network.run_slots(8);
+    assert!(network.hosts[2].first_snapshot.is_none());
+}

@@ -218,3 +218,23 @@ fn node_that_has_reported_a_block_is_no_launch_on_a_clock_before_genesis() {
     network.run_slots(8);
     assert_eq!(network.get_snapshot(1).head.root, network.get_snapshot(0).head.root);
 }
+
+#[test]
+fn new_node_counts_no_presence_that_names_finality_beyond_its_own() {
+    let mut network = Network::new(&[30, 30, 40, 0]);
+    network.run_slots(100);
+    let backups = [0, 1].map(|index| network.create_backup(index));
+    network.run_slots(34);
+    let epoch = get_finalized_epoch(&network, 3);
+    (0..4).for_each(|index| network.stop_node(index));
+    for (index, backup) in backups.into_iter().enumerate() {
+        let keys = network.hosts[index].directories.keys.clone();
+        network.restore_node(index, crate::Directories { keys, ..backup });
+    }
+    network.reboot_node(3, Default::default());
+    network.run_slots(12);
+    assert!(network.hosts[3].first_snapshot.is_none());
+    network.start_node(2);
+    network.run_slots(12);
+    assert!(get_first_report(&network, 3).1 >= epoch);
+}
