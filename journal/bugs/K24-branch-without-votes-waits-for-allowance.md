@@ -16,4 +16,7 @@ These options were compared by reasoning:
 | Apply the branch without holding it, until its votes appear | Each worthless branch then costs its state transitions, so that needs a budget, which the same flood uses up. |
 | Let stake sign the branch's head without a committee, as presence does | It would work. It needs a new message that every validator signs during a heal, which is a new feature and a new protocol version. |
 
+Since the [fork budget](../flood-cost.md), gossip and other leaves add fork blocks no faster than the allowance refills, after the first 256. The flooder must now claim each fork as its head, to the node itself.
+A credit of one unproven branch for each peer would end that wait. It was not built: with new identities, each credit lets an attacker add a chain as long as the stall.
+
 Expected to fail: `used_up_allowance_does_not_delay_a_chain_that_begins_without_votes`.

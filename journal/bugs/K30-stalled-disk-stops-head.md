@@ -8,7 +8,8 @@ A node may count a payload only once it is durable, and a block that builds on t
 long before the thread waits. To continue, a node would have to report what a power loss takes back, and keep
 every payload in memory meanwhile. Dropping imports in place of the wait would free the thread and still report no newer head.
 
-Expected to fail: `the_reported_head_advances_while_the_disk_stalls`.
+It is therefore a [limit](../../docs/promises.md#limits). `disk_that_resumes_after_a_stall_equals_one_that_loses_power` gives two nodes the same blocks, payloads and votes during a stall.
+One disk resumes, and the full head is right. The other loses power, and the node lacks both payloads.
 
 ## Fixed: the old head was reported as current
 

@@ -1,6 +1,6 @@
 # K35: The light client stops after a whole period without finality
 
-It is a documented limit, and it is still open. The client stops with warnings, and gives no wrong answer. A newer trusted root continues it.
+It is a [limit](../../docs/promises.md#limits). The client stops with warnings, and gives no wrong answer. A newer trusted root continues it.
 
 **Cause.** A committee is accepted only from an update that two thirds of its predecessor have signed.
 
@@ -11,4 +11,4 @@ promise that a committee needs two thirds of signatures, on which the builder's 
 
 **Partial fix.** If two thirds sign although nothing is finalized, the client continues, as does the builder with over half: see [F177](F177-update-without-period-finality.md).
 
-**Test.** The expected failure `known_issues::follower_stops_after_a_period_without_finality` in `crates/light-client/src/follower/tests.rs`.
+**Test.** `period_without_finality_equals_a_forgery_by_half_of_the_committee` serves one update with half of the signers. It names the real next committee on one chain, and an invented one on another.

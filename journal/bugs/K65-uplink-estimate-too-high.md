@@ -36,7 +36,7 @@ Test: `block_passes_history_after_the_peers_have_connected_behind_a_queue`. Cost
 
 ## An only peer
 
-This case is still open. A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited for the link's whole queue of 400 ms, which the connection's loss-based minimum window had filled.
+A node with exactly one peer has no witness, so it keeps too high an estimate. After a fall from 400 to 5 Mbit/s, blocks waited for the link's whole queue of 400 ms, which the connection's loss-based minimum window had filled.
 Running the drain test on that peer's delay made a server yield to a TCP flow, and miss its share in 8 of 24 seeds.
 
 The connection now suspends that minimum for as long as its rate does not fall. In 40 seeds with 16 requests in flight, a block waited at most 24 ms. A first version also suspended it at 0.5 Mbit/s, where three packets are a long queue,
@@ -48,7 +48,16 @@ One of those seeds misses the limits of `link_is_shared_with_a_tcp_flow`, as one
 **An independent test on processes found no gain.** After a fall from 200 to 5 Mbit/s with a queue of 400 ms, a joiner's median block delay was 359 to 374 ms, and 372 to 400 ms in release 0.5.0.
 Virtual links show delays of up to 400 ms with a pause after each response, and in some seeds with acknowledgements that are up to 30 ms late. The likely cause is that one slow round ends the suspension for 8 s.
 
-Expected to fail: `block_passes_history_to_an_only_peer_with_pauses_between_responses`.
+A trace of each round showed three causes, which are fixed. Figures are the longest delay of a block in `block_passes_history_to_an_only_peer_with_pauses_between_responses`, after each change and those before it.
+
+| Cause | Change | Delay, ms |
+| --- | --- | --- |
+| | None | 242 |
+| A round with a pause had a low rate, which ended the suspension. One that began on an empty queue had twice the link's rate, which became the peak. | Only rounds that fill 90% of the window count, and the peak uses a round's whole duration | 25.4 |
+| A batch of ten packets takes 20 ms of that link | Single packets during a suspension | 38, in another seed |
+| After a pause, the window is paced at 1.15 times its rate for a whole round trip | No gain during a suspension | Under 25 in 24 seeds |
+
+One of 48 seeds of `link_is_shared_with_a_tcp_flow` misses its limits, as before. The test on processes was not repeated.
 
 ## Limits
 
