@@ -45,6 +45,9 @@ That build had already halved the age of a usual vote to 4 slots, and charged 8 
 
 The first version muted every topic. A node that sheds votes under overload would then have muted its providers of blocks one after another, so ignored aggregates now mute only aggregates.
 
+An independent test with four flooders then showed honest nodes muting each other. A relayed block that a vote names could use the whole bucket at once, so a node relayed many more than its peers
+could take. It now relays at most 8 fork blocks a slot, which the threshold covers.
+
 The test network's flooder ran the real relay, which would have obeyed its muting and made every figure look good. It now ignores it, and takes a new identity when all peers have dropped it.
 
 ## What remains

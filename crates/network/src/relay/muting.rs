@@ -11,7 +11,7 @@ use super::wire::{TopicMask, get_topic_mask};
 use super::{Frame, Relay};
 
 /// The cost of ignored messages that a peer may cause in each slot, and at once. The unit is an
-/// aggregate, which takes about 30 µs. An honest peer that relays a flood's fork blocks stays below it.
+/// aggregate, which takes about 30 µs. It covers the 8 fork blocks that a node relays in a slot at most, with their headers.
 const WASTE_PER_SLOT: u32 = 512;
 const MAX_WASTE_SLOTS: u32 = 4;
 /// The range of the backoff for which a peer is muted.
@@ -22,7 +22,7 @@ const MUTED_BYTES_PER_MESSAGE: usize = 4;
 /// The other topics have limits for each signer, and honest peers relay thousands of their messages.
 fn get_waste(topic: Topic) -> u32 {
     match topic {
-        Topic::Block => 64,
+        Topic::Block => 48,
         Topic::PayloadHeader | Topic::Seal | Topic::ProposerSlashing | Topic::AttesterSlashing => 8,
         Topic::Aggregate => 1,
         _ => 0,

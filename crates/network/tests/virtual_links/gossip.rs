@@ -95,7 +95,7 @@ fn peer_with_many_ignored_blocks_is_muted_for_a_time_and_still_answers_requests(
     publish_messages(&mut network, 2, Topic::Block, list_bodies("honest", 30));
     let senders = ignore_messages(&mut network);
     let counts = [1, 2].map(|index| senders.iter().filter(|it| **it == get_peer(index)).count());
-    assert_eq!(counts, [33, 30]);
+    assert_eq!(counts, [43, 30]);
 
     network.run_for(SECOND);
     publish_messages(&mut network, 1, Topic::Block, ["muted"]);
@@ -118,7 +118,7 @@ fn peer_that_ignores_its_muting_is_disconnected_and_its_next_identity_starts_mut
         }
         _ => Some(bytes),
     });
-    for (identity_byte, expected_count) in [(100, 33), (101, 0)] {
+    for (identity_byte, expected_count) in [(100, 43), (101, 0)] {
         let config = CoreConfig {
             identity_seed: [identity_byte; 32],
             seed: identity_byte.into(),

@@ -93,13 +93,12 @@ impl Chain {
         self.replace_damaged_block(root, &block)?;
         let signed_header = SignedBeaconBlockHeader { message: header, signature: block.signature };
         let is_named = is_named || self.fork_choice.is_root_awaited(root);
-        let origin = if origin == Origin::Gossip && is_named { Origin::Fork } else { origin };
         let signature = post_state.is_none().then_some(&block.signature);
         let outcome =
             match self.check_header(root, &header, signature, current_slot, (origin, is_named)) {
                 Err(outcome) => outcome,
                 Ok(Cost { is_surplus, is_fork_work }) => {
-                    let is_requested = origin == Origin::Fork && !is_fork_work;
+                    let is_requested = (is_named || origin == Origin::Fork) && !is_fork_work;
                     let origin = if is_requested { Origin::Requested } else { origin };
                     let outcome = self.run_with_fork_budget(is_fork_work, |chain| {
                         chain.apply_and_store(root, &block, post_state, current_slot, origin)

@@ -24,7 +24,7 @@ pub enum Origin {
     /// The head, finality or a duty. Never refused.
     Local,
     Requested,
-    /// A requested block that draws on the fork budget.
+    /// A fetched block that draws on the fork budget.
     Fork,
     RequestedVotes,
     Gossip,

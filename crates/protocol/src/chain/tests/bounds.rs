@@ -80,6 +80,20 @@ fn surplus_blocks_are_rate_limited_but_scheduled_ones_are_not() {
     assert_eq!(import(build_sibling(&blocks[50], u64::MAX), 102), ImportOutcome::Imported);
 }
 
+/// Peers would mute a node that relayed more.
+#[test]
+fn gossip_adds_eight_fork_blocks_in_a_slot_also_if_votes_name_them() {
+    let builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let is_imported = |byte: &u8| {
+        let options = BlockOptions { graffiti: Root::repeat_byte(*byte), ..Default::default() };
+        let block = build(&mut builder.clone(), options).block;
+        let import = node.chain.import_block_from(block, 1, (Origin::Gossip, true)).unwrap();
+        import.outcome == ImportOutcome::Imported
+    };
+    assert_eq!((0..40).filter(is_imported).count(), 2 + 8);
+}
+
 #[test]
 fn saved_votes_refill_the_regeneration_budget_once_for_each_validator() {
     let mut builder = ChainBuilder::new(7, 32);
