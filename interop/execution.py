@@ -20,7 +20,7 @@ from harness import (
 )
 
 BINARY = BUILD_DIRECTORY / "cassowary"
-ETHEREUMJS = INTEROP_DIRECTORY / "node_modules/@ethereumjs/client/dist/esm/bin/cli.js"
+ETHEREUMJS = INTEROP_DIRECTORY / "ethereumjs.js"
 JWT_SECRET = "5a" * 32
 
 
@@ -60,7 +60,7 @@ def run_logged(arguments: Sequence[str | Path], log_path: Path) -> Iterator[Proc
 
 
 class Client:
-    """An unmodified EthereumJS, or the program `ethrex`, on loopback and without peers."""
+    """EthereumJS, or the program `ethrex`, on loopback and without peers."""
 
     def __init__(self, directory: Path, name: str, ethrex: Path | None = None) -> None:
         self.name, self.is_in_memory = name, ethrex is not None

@@ -344,8 +344,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new directory for data and logs")
     parser.add_argument("--transactions", type=int, default=10_000)
     parser.add_argument("--slot-ms", type=int, default=1000)
-    # Without its sync, EthereumJS executes no block with over 200 transactions.
-    parser.add_argument("--batch", type=int, default=190)
+    parser.add_argument("--batch", type=int, default=250)
     parser.add_argument("--ethrex", type=Path, required=True, help="a build of ethrex-host")
     options = parser.parse_args()
     options.directory.mkdir()

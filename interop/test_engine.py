@@ -1,4 +1,4 @@
-"""`cassowary engine` drives unmodified EthereumJS clients."""
+"""`cassowary engine` drives EthereumJS clients."""
 
 import json
 import os

@@ -3,9 +3,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { ContractFactory, JsonRpcProvider, Wallet, getCreateAddress } from "ethers";
 
-// Adds 1 to storage slot 0, and returns the earlier value.
-const RUNTIME_CODE = "5f54805f526001015f5560205ff3";
-const DEPLOYMENT_CODE = `0x6d${RUNTIME_CODE}5f52600e6012f3`;
+// Adds 1 to storage slot 0, and stores the parent's BLOCKHASH in slot 1, so that each block depends on its branch.
+const RUNTIME_CODE = "5f546001015f556001430340600155";
+const DEPLOYMENT_CODE = `0x6e${RUNTIME_CODE}5f52600f6011f3`;
 // execution-genesis.json funds this key.
 const SECRET_KEY = `0x${"1".padStart(64, "0")}`;
 const POLL_INTERVAL_MS = 200;
@@ -21,7 +21,7 @@ async function sendTransaction(nonce: number): Promise<void> {
   if (nonce === 0) {
     await new ContractFactory([], DEPLOYMENT_CODE, wallet).deploy({ nonce, gasLimit: 100_000, ...fees });
   } else {
-    await wallet.sendTransaction({ to: address, nonce, gasLimit: 50_000, ...fees });
+    await wallet.sendTransaction({ to: address, nonce, gasLimit: 70_000, ...fees });
   }
 }
 

@@ -96,8 +96,7 @@ impl From<RpcPayload> for ExecutionPayloadV3 {
 #[serde(rename_all = "camelCase")]
 struct BuiltPayload {
     execution_payload: RpcPayload,
-    #[serde(default)]
-    execution_requests: Vec<Bytes>,
+    execution_requests: Option<Vec<Bytes>>,
 }
 
 pub struct EngineClient {
@@ -214,7 +213,7 @@ impl EngineClient {
                 Ok(Response::Built(Box::new(ExecutionBlock {
                     payload: built.execution_payload.into(),
                     parent_beacon_block_root: parent_block_root,
-                    requests: built.execution_requests,
+                    requests: built.execution_requests.unwrap_or_default(),
                 })))
             }
         }

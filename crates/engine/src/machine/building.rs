@@ -29,7 +29,7 @@ impl Build {
 }
 
 enum BuildParent {
-    /// The path lacks the branch's block.
+    /// The path lacks the branch's block, or the client cannot judge its payload on its head.
     Unknown,
     /// The branch has a payload that the path leaves out, and that the client has yet to execute.
     Unexecuted(Task),
@@ -77,6 +77,9 @@ impl EngineMachine {
                     || self.path.find_head(outcome.number).is_ok_and(|it| it == Some(*outcome))
             });
             let Some(outcome) = outcome else {
+                if head != client.executed {
+                    return BuildParent::Unknown;
+                }
                 return BuildParent::Unexecuted(Task::Decide { index, slot: block.slot });
             };
             head = outcome;

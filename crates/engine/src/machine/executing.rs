@@ -1,5 +1,6 @@
 //! Gives the client the derived chain, and takes its verdicts.
 
+use std::cmp::max_by_key;
 use std::time::Duration;
 
 use alloy_rpc_types_engine::{ForkchoiceState, PayloadStatus, PayloadStatusEnum};
@@ -9,11 +10,11 @@ use super::{
     Action, ClientBlock, ClientRequest, ClientStatus, EngineMachine, Fetch, MAX_READ_AHEAD_COUNT,
     Response, UNEXPECTED_RESPONSE,
 };
-use crate::rules::{ExecutionHead, PayloadContext};
+use crate::rules::{ExecutionHead, PayloadContext, SkipReason};
 use crate::store::StoreError;
 
-/// From this many answers `SYNCING` or `ACCEPTED` on, the client is known to have the block's parent.
-const DEFERRED_ANSWER_COUNT: usize = 2;
+/// Honest builders name the derived parent, so this many others in a row suggest a false verdict.
+const SUSPICIOUS_SKIP_COUNT: u64 = 8;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 /// What the client is known to have.
@@ -50,14 +51,6 @@ impl Task {
     }
 }
 
-/// The block on which the last `NewPayload` has got no verdict.
-#[derive(Clone, Copy)]
-pub(super) struct Stall {
-    head: ExecutionHead,
-    /// The number of answers `SYNCING` and `ACCEPTED`.
-    deferral_count: usize,
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Forkchoice {
     pub head: ExecutionHead,
@@ -90,17 +83,8 @@ pub(super) enum Call {
     Search(ExecutionHead),
     Execute(Execution),
     Update(Forkchoice),
-    /// Names a block as the head only to have it executed. The answer is no verdict.
-    Propose,
-    StartBuild {
-        build_id: u64,
-        forkchoice: Forkchoice,
-        context: PayloadContext,
-    },
-    FinishBuild {
-        build_id: u64,
-        context: PayloadContext,
-    },
+    StartBuild { build_id: u64, forkchoice: Forkchoice, context: PayloadContext },
+    FinishBuild { build_id: u64, context: PayloadContext },
 }
 
 impl EngineMachine {
@@ -141,11 +125,8 @@ impl EngineMachine {
         }
         let task = self.list_tasks()?.first().copied();
         let is_current = task.is_none() && self.path.head_status.is_some();
-        let is_stalled = task.map(Task::get_slot).is_some_and(|slot| {
-            let is_undeferred = |it: Stall| it.deferral_count < DEFERRED_ANSWER_COUNT;
-            self.get_failure_count(Fetch::Payload(slot)) > 0
-                || self.stall.is_some_and(|it| it.head.slot == slot && is_undeferred(it))
-        });
+        let is_stalled =
+            task.is_some_and(|it| self.get_failure_count(Fetch::Payload(it.get_slot())) > 0);
         if self.update_forkchoice(is_current || is_stalled)? {
             return Ok(false);
         }
@@ -178,15 +159,18 @@ impl EngineMachine {
     ) -> Result<Option<Forkchoice>, StoreError> {
         let Some(client) = &self.client else { return Ok(None) };
         let limit_head = |it: ExecutionHead| if it.number < head.number { it } else { head };
-        let (floor, finalized) = (client.finalized, limit_head(self.durable_head));
+        let floor = client.finalized;
         match self.path.find_head(floor.number)? {
             Some(derived) if derived.hash != floor.hash => self.warn_of_stall(&format!(
                 "the client has finalized {} as block {}, but the chain derives {}; start the \
                  client with an empty database",
                 floor.hash, floor.number, derived.hash
             )),
-            _ if finalized.number >= floor.number => {
-                let safe = limit_head(self.path.get_justified_head());
+            Some(derived) if head.number >= floor.number => {
+                let select_newer =
+                    |left, right| max_by_key(left, right, |it: &ExecutionHead| it.number);
+                let finalized = select_newer(limit_head(self.durable_head), derived);
+                let safe = select_newer(limit_head(self.path.get_justified_head()), finalized);
                 return Ok(Some(Forkchoice { head, safe, finalized }));
             }
             None if self.path.head_status.is_some() && head == self.path.get_derived_head() => self
@@ -201,7 +185,7 @@ impl EngineMachine {
     }
 
     /// Returns whether it has started a call. Unless `may_rewind`, the client's head only advances, so
-    /// that neither a restart nor a reorganization shows its users an older block in between.
+    /// that a restart shows its users no older block.
     fn update_forkchoice(&mut self, may_rewind: bool) -> Result<bool, StoreError> {
         let Some(ClientLink { executed, head_number, forkchoice, .. }) = self.client else {
             return Ok(false);
@@ -215,6 +199,28 @@ impl EngineMachine {
             self.call_client(request, Call::Update(planned));
         }
         Ok(self.call.is_some())
+    }
+
+    /// Returns whether the client may judge the block `number`, and otherwise makes its parent the head.
+    /// A client can misjudge a block beside its canonical chain: EthereumJS answers BLOCKHASH from that.
+    fn prepare_parent(&mut self, number: u64) -> Result<bool, StoreError> {
+        let has_started_update = self.update_forkchoice(true)?;
+        let is_canonical = self.client.as_ref().is_some_and(|client| {
+            number <= client.finalized.number
+                || client.forkchoice.is_some_and(|it| it.0.head_block_hash == client.executed.hash)
+        });
+        Ok(is_canonical && !has_started_update)
+    }
+
+    fn log_skip(&mut self, slot: Slot, reason: SkipReason) {
+        tracing::info!(slot, %reason, "skipped a payload");
+        self.other_parent_count += u64::from(reason == SkipReason::Mismatch("parent_hash"));
+        if self.other_parent_count >= SUSPICIOUS_SKIP_COUNT {
+            self.warn_of_stall(
+                "builders extend another execution chain; if other followers advance, remove the \
+                 client's database and the state directory",
+            );
+        }
     }
 
     /// Returns true if the checks have skipped the payload. A payload that the node has not proven, by
@@ -236,7 +242,7 @@ impl EngineMachine {
                     Err(reason) => {
                         // A proposer without a bid includes an empty payload.
                         if !payload.transactions.is_empty() {
-                            tracing::info!(slot, %reason, "skipped a payload");
+                            self.log_skip(slot, reason);
                         }
                         self.path.store.insert_outcome(slot, root, context.parent)?;
                         return Ok(true);
@@ -251,6 +257,9 @@ impl EngineMachine {
             return Ok(false);
         };
         let fields = block.get_fields();
+        if !self.prepare_parent(fields.block_number)? {
+            return Ok(false);
+        }
         let head = ExecutionHead { hash: fields.block_hash, number: fields.block_number, slot };
         let execution = Execution { head, parent_hash: fields.parent_hash, undecided, is_on_path };
         self.call_client(ClientRequest::NewPayload(block.into()), Call::Execute(execution));
@@ -265,16 +274,12 @@ impl EngineMachine {
         let result = match (call, result) {
             (Call::Status, Ok(Response::Status(status))) => self.handle_status(status),
             (Call::Search(head), Ok(Response::BlockHash(hash))) => {
-                self.handle_search_result(head, hash == Some(head.hash));
-                Ok(())
+                self.handle_search_result(head, hash == Some(head.hash))
             }
             (Call::Execute(execution), result) => self.handle_verdict(execution, result)?,
             (Call::Update(forkchoice), Ok(Response::Forkchoice(updated))) => self
                 .record_forkchoice(forkchoice, &updated.payload_status)
                 .map(|()| self.report_head(forkchoice)),
-            (Call::Propose, result) => {
-                result.and(Err("the client has not executed a block yet".into()))
-            }
             (Call::StartBuild { build_id, forkchoice, context }, result) => {
                 self.handle_started_build(build_id, forkchoice, context, result)
             }
@@ -308,15 +313,27 @@ impl EngineMachine {
         Ok(())
     }
 
-    fn handle_search_result(&mut self, head: ExecutionHead, is_present: bool) {
+    fn handle_search_result(
+        &mut self,
+        head: ExecutionHead,
+        is_present: bool,
+    ) -> Result<(), String> {
         match &mut self.client {
             Some(client) if is_present => client.executed = head,
+            Some(client) if head.number <= client.finalized.number => {
+                return Err(format!(
+                    "the client's finalized chain lacks the derived block {}; if that persists, \
+                     start the client with an empty database",
+                    head.number
+                ));
+            }
             Some(client) => {
                 client.search_end = head.number - 1;
                 client.search_step = client.search_step.saturating_mul(2).max(1);
             }
             None => {}
         }
+        Ok(())
     }
 
     /// Only `VALID` and `INVALID` decide a payload. Any other answer can differ between followers.
@@ -327,15 +344,15 @@ impl EngineMachine {
     ) -> Result<Result<(), String>, StoreError> {
         let Execution { head, parent_hash, undecided, is_on_path } = execution;
         let ExecutionHead { slot, number, .. } = head;
-        // It outlasts the replay of its ancestors, which a client need not keep beside its head chain.
-        let earlier_stall = self.stall.take_if(|stall| stall.head == head);
-        let mut deferral_count = earlier_stall.map_or(0, |stall| stall.deferral_count);
         let error = match result {
             Ok(Response::Verdict(PayloadStatus { status: PayloadStatusEnum::Valid, .. })) => {
+                self.other_parent_count = 0;
                 if let Some((root, _)) = undecided {
                     self.path.store.insert_outcome(slot, root, head)?;
                 }
                 match &mut self.client {
+                    // No update can make it canonical, so the search has to show that it is.
+                    Some(client) if number <= client.finalized.number => {}
                     Some(client) if is_on_path => (client.executed, client.search_end) = (head, 0),
                     Some(client) => client.side_hash = Some(head.hash),
                     None => {}
@@ -357,16 +374,6 @@ impl EngineMachine {
                 format!("it rejects a block that it has accepted earlier: {validation_error}")
             }
             Ok(Response::Verdict(PayloadStatus { status, .. })) => {
-                deferral_count += 1;
-                // Some clients execute a large block, or one of a side chain, only once it is their head.
-                if is_on_path
-                    && deferral_count >= DEFERRED_ANSWER_COUNT
-                    && let Some(planned) = self.plan_proposal(head)?
-                {
-                    self.stall = Some(Stall { head, deferral_count });
-                    self.call_client(ClientRequest::UpdateForkchoice(planned, None), Call::Propose);
-                    return Ok(Ok(()));
-                }
                 let advice = match &self.client {
                     Some(client) if client.finalized.number >= number => {
                         "; the state directory is older than the client, so restore it or start \
@@ -379,21 +386,7 @@ impl EngineMachine {
             Ok(_) => UNEXPECTED_RESPONSE.into(),
             Err(error) => error,
         };
-        self.stall = Some(Stall { head, deferral_count });
         Ok(Err(format!("the client has not judged block {number} of slot {slot}: {error}")))
-    }
-
-    /// Returns an update that names `head`, whose validity is unknown, if its parent is still the next on the path.
-    fn plan_proposal(
-        &mut self,
-        head: ExecutionHead,
-    ) -> Result<Option<ForkchoiceState>, StoreError> {
-        let parent = self.client.as_ref().map(|client| client.executed);
-        if parent.is_none() || self.path.find_head(head.number - 1)? != parent {
-            return Ok(None);
-        }
-        let planned = parent.map(|parent| self.plan_forkchoice(parent)).transpose()?.flatten();
-        Ok(planned.map(|planned| Forkchoice { head, ..planned }.get_state()))
     }
 
     pub(super) fn record_forkchoice(

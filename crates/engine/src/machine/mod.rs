@@ -22,7 +22,7 @@ pub use messages::{
 };
 
 use self::building::Build;
-use self::executing::{Call, ClientLink, Stall};
+use self::executing::{Call, ClientLink};
 use self::following::Following;
 use self::path::Path;
 use crate::rules::{DerivationRules, ExecutionHead};
@@ -61,7 +61,8 @@ pub struct EngineMachine {
     client: Option<ClientLink>,
     call: Option<(u64, Call)>,
     client_retry_time: Duration,
-    stall: Option<Stall>,
+    /// The payloads since the last valid one that have named another execution parent.
+    other_parent_count: u64,
     /// The last reported head, and the number of its finalized block.
     reported: Option<(ExecutionHead, u64)>,
     builds: Vec<Build>,
@@ -98,7 +99,7 @@ impl EngineMachine {
             client: None,
             call: None,
             client_retry_time: Duration::ZERO,
-            stall: None,
+            other_parent_count: 0,
             reported: None,
             builds: Vec::new(),
             fee_recipient,

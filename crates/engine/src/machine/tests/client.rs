@@ -22,10 +22,6 @@ pub struct ModelClient {
     pub chain: Vec<Root>,
     pub safe: Root,
     pub finalized: Option<ClientBlock>,
-    /// Whether it executes a block only once an update has named it as the head.
-    pub defers_execution: bool,
-    deferred_blocks: HashMap<Root, ExecutionBlock>,
-    proposed_hash: Root,
     built_blocks: Vec<ExecutionBlock>,
 }
 
@@ -37,9 +33,6 @@ impl ModelClient {
             chain: vec![config.genesis_hash],
             safe: config.genesis_hash,
             finalized: None,
-            defers_execution: false,
-            deferred_blocks: HashMap::new(),
-            proposed_hash: Root::ZERO,
             built_blocks: Vec::new(),
         }
     }
@@ -53,7 +46,6 @@ impl ModelClient {
         self.chain.truncate(number as usize + 1);
         self.blocks.retain(|hash, (number, _)| self.chain.get(*number as usize) == Some(hash));
         self.finalized = self.finalized.filter(|finalized| finalized.number <= number);
-        self.deferred_blocks.clear();
         self.built_blocks.clear();
     }
 
@@ -65,11 +57,10 @@ impl ModelClient {
         if !self.blocks.contains_key(&fields.parent_hash) {
             return PayloadStatus::from_status(PayloadStatusEnum::Syncing);
         }
-        if self.defers_execution && self.proposed_hash != fields.block_hash {
-            self.deferred_blocks.insert(fields.block_hash, block.clone());
-            return PayloadStatus::from_status(PayloadStatusEnum::Accepted);
-        }
-        if fields.transactions.contains(&FAILING_TRANSACTION) {
+        // EthereumJS answers BLOCKHASH from its canonical chain, also for a block beside it.
+        if fields.transactions.contains(&FAILING_TRANSACTION)
+            || !self.chain.contains(&fields.parent_hash)
+        {
             let status = PayloadStatusEnum::Invalid { validation_error: "failed".into() };
             return PayloadStatus::new(status, Some(fields.parent_hash));
         }
@@ -82,10 +73,6 @@ impl ModelClient {
         state: ForkchoiceState,
         attributes: Option<&PayloadAttributes>,
     ) -> ForkchoiceUpdated {
-        if let Some(block) = self.deferred_blocks.remove(&state.head_block_hash) {
-            self.proposed_hash = state.head_block_hash;
-            self.execute_block(&block);
-        }
         if !self.blocks.contains_key(&state.head_block_hash) {
             return ForkchoiceUpdated::from_status(PayloadStatusEnum::Syncing);
         }

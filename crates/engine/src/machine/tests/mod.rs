@@ -113,14 +113,6 @@ fn client_that_rejects_its_earlier_block_stalls() {
 }
 
 #[test]
-fn client_that_defers_execution_is_asked_to_execute_and_still_judges() {
-    let mut world = World::default();
-    world.client.defers_execution = true;
-    world.chain.add_full_blocks([Kind::Valid, Kind::Failing, Kind::Valid]);
-    world.expect_convergence();
-}
-
-#[test]
 fn finalized_block_finalizes_only_its_parents_payload() {
     let mut world = World::default();
     world.chain.add_full_blocks(repeat_n(Kind::Valid, 32));
@@ -136,7 +128,7 @@ fn finalized_block_finalizes_only_its_parents_payload() {
 }
 
 #[test]
-fn reorganization_executes_only_the_new_branch_and_shows_no_older_head() {
+fn reorganization_executes_each_block_of_the_new_branch_on_the_clients_head() {
     let mut world = create_finalized_world();
     let fork = world.chain.view.head;
     world.chain.add_full_blocks(repeat_n(Kind::Valid, 2));
@@ -145,7 +137,8 @@ fn reorganization_executes_only_the_new_branch_and_shows_no_older_head() {
     world.chain.add_full_blocks(repeat_n(Kind::Valid, 3));
     world.expect_convergence();
     assert_eq!(world.sent_numbers, [101, 102, 101, 102, 103]);
-    assert!(world.head_numbers.is_sorted(), "{:?}", world.head_numbers);
+    world.head_numbers.dedup();
+    assert!(world.head_numbers.ends_with(&[102, 100, 101, 102, 103]), "{:?}", world.head_numbers);
 }
 
 #[test]

@@ -84,8 +84,7 @@ impl Run {
                 let disk = self.tear_disk();
                 self.world.restart_machine(disk);
             }
-            // A deferring client cannot judge a block below its finalized one again.
-            4 if !self.world.client.defers_execution => self.world.lose_state_directory(),
+            4 => self.world.lose_state_directory(),
             5 => self.world.restart_client_at(head_number),
             6 => self.world.restart_client_at(head_number.saturating_sub(5)),
             _ => self.world.restart_client_at(self.random.random_range(0..=head_number)),
@@ -126,8 +125,7 @@ fn run_seed(seed: u64) -> (u64, usize) {
     let slot_duration_ms = *[400, 1000, 12_000].choose(&mut random).unwrap();
     let start_delay = random.random_range(0..150) * slot_duration_ms / 1000;
     let genesis_timestamp = if random.random_bool(0.5) { 0 } else { GENESIS_TIME + start_delay };
-    let mut world = World::new(create_rules(slot_duration_ms, genesis_timestamp));
-    world.client.defers_execution = random.random_bool(0.2);
+    let world = World::new(create_rules(slot_duration_ms, genesis_timestamp));
     let fault_share = *[0.0, 0.02, 0.2].choose(&mut random).unwrap();
     let crash_share = *[0.0, 0.001, 0.01].choose(&mut random).unwrap();
     let early_block_count = *[0, 0, 200].choose(&mut random).unwrap();
@@ -151,10 +149,6 @@ fn run_seed(seed: u64) -> (u64, usize) {
         }
     }
     let mut world = run.world;
-    // A deferring client needs several retry delays for each block.
-    for _ in 0..if world.client.defers_execution { 100 } else { 1 } {
-        world.run_two_slots();
-    }
     world.expect_convergence();
     (world.finalized_floor, world.build_results.values().filter(|is_built| **is_built).count())
 }
