@@ -219,3 +219,22 @@ impl EngineClient {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// ethrex sends the first under Cancun, and EthereumJS the second.
+    #[test]
+    fn built_payload_may_have_null_requests_and_further_fields() {
+        let fixture = include_str!("../tests/rules-1.json");
+        let mut fixture: serde_json::Value = serde_json::from_str(fixture).unwrap();
+        let content: Bytes = serde_json::from_value(fixture["client_blocks"][0][1].take()).unwrap();
+        let block: ExecutionBlock = ssz::Decode::from_ssz_bytes(&content[8..]).unwrap();
+        let mut json =
+            serde_json::json!({ "executionPayload": block.payload, "executionRequests": null });
+        json["executionPayload"]["requestsHash"] = "0x".into();
+        let built: BuiltPayload = serde_json::from_value(json).unwrap();
+        assert_eq!(ExecutionPayloadV3::from(built.execution_payload), block.payload);
+    }
+}
