@@ -172,6 +172,11 @@ impl Node {
         let Some(results) = self.vote_job.queue.take_result()? else { return Ok(()) };
         self.importer.pools.set_signature_results(results);
         let votes = std::mem::take(&mut self.vote_job.votes);
+        let aggregates = votes.iter().filter(|vote| vote.rank.urgency == Urgency::Block);
+        if let Some(arrival_time) = aggregates.map(|vote| vote.arrival_time).min() {
+            let Importer { chain, pools, .. } = &mut self.importer;
+            pools.record_aggregate_wait(chain, arrival_time, read_clock());
+        }
         self.handle_votes(votes, read_clock)
     }
 

@@ -63,6 +63,8 @@ pub const MAX_PENDING_SLASHING_BYTES: usize = 2 * 1024 * 1024;
 pub const MAX_SPARSE_PRESENCE_MESSAGES: usize = 256;
 /// The expected aggregates of a round of presence in which no subnet merges any signatures.
 pub const PRESENCE_ROUND_MESSAGE_COUNT: usize = 192;
+/// The expected aggregates of a round up to which the signers that earlier rounds have left out are added.
+pub const MAX_PRESENCE_ROUND_MESSAGE_COUNT: usize = 256;
 /// A dense presence message adds at least the subnet's validators divided by this.
 pub const DENSE_PRESENCE_DIVISOR: usize = 16;
 /// Sums of presence keys that are kept: four for each subnet, of up to 4 KiB each.

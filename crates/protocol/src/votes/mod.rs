@@ -424,6 +424,16 @@ impl Pools {
         to_outcome(self.add_subnet_vote(chain, subnet, attestation, now, true))
     }
 
+    /// See `SubnetPool::record_wait`.
+    pub(crate) fn record_aggregate_wait(
+        &mut self,
+        chain: &Chain,
+        arrival_time: Timestamp,
+        now: Timestamp,
+    ) {
+        self.subnet_votes.record_wait(chain.get_config(), now.saturating_sub(arrival_time), now);
+    }
+
     pub(crate) fn get_aggregation_deadline(&self) -> Option<Timestamp> {
         [self.subnet_votes.get_next_deadline(), self.presence.get_next_deadline()]
             .into_iter()

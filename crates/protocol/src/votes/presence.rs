@@ -20,7 +20,8 @@ use cassowary_types::{
 use super::aggregate::{Aggregate, merge_aggregates};
 use super::batch::VoteVerifier;
 use super::limits::{
-    DENSE_PRESENCE_DIVISOR, MAX_SPARSE_PRESENCE_MESSAGES, PRESENCE_ROUND_MESSAGE_COUNT,
+    DENSE_PRESENCE_DIVISOR, MAX_PRESENCE_ROUND_MESSAGE_COUNT, MAX_SPARSE_PRESENCE_MESSAGES,
+    PRESENCE_ROUND_MESSAGE_COUNT,
 };
 use super::nomination::{Nomination, Nominations, has_challenges};
 use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
@@ -43,10 +44,9 @@ fn get_head_subnets(chain: &mut Chain) -> Result<Subnets, LookupError> {
 
 /// Selects an aggregate with a probability in proportion to its `new_count` signers. Waiting nodes add up the
 /// signers of all rounds, and each round draws anew.
-fn is_sampled(signature: &Signature, new_count: usize, active_count: usize) -> bool {
-    let draw =
-        get_root_prefix(hash_parts(&[b"sample", &signature.0.0])) % active_count.max(1) as u64;
-    draw < (new_count * PRESENCE_ROUND_MESSAGE_COUNT) as u64
+fn is_sampled(signature: &Signature, new_count: usize, certain_count: usize) -> bool {
+    let draw = get_root_prefix(hash_parts(&[b"sample", &signature.0.0]));
+    draw % (certain_count.max(1) as u64) < new_count as u64
 }
 
 /// Returns whether `bytes` is a `PresenceMessage`, and not the usual message of `topic`.
@@ -152,7 +152,8 @@ struct Turn {
     /// Of the node's own signature.
     first_signer: usize,
     data: PresenceData,
-    active_count: usize,
+    /// The new signers from which an aggregate is always published.
+    certain_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -165,6 +166,8 @@ pub struct PresencePool {
     signed_slot: Option<Slot>,
     rounds: BTreeMap<(Slot, u8), SubnetRound>,
     turns: Vec<Turn>,
+    /// `Turn::certain_count` of this slot and the last, by slot and first signer.
+    certain_counts: BTreeMap<(Slot, usize), usize>,
     /// The presence since the last `take_verified`.
     verified: Vec<(PresenceData, PositionSet)>,
     pub nominations: Nominations,
@@ -317,8 +320,8 @@ impl PresencePool {
         let turn_delay = chain.get_config().get_slot_duration() * TURN_DELAY_TWELFTHS / 12;
         let time =
             now + turn_delay + turn_delay * u32::from(hash_parts(&[&signature.0.0])[0]) / 256;
-        let active_count = chain.get_head_state().get_active_count();
-        self.turns.push(Turn { time, subnet, first_signer, data, active_count });
+        let certain_count = self.update_certain_count(chain, data.slot, subnet, first_signer);
+        self.turns.push(Turn { time, subnet, first_signer, data, certain_count });
         let topic = Topic::SubnetVote(subnet);
         if needs_validation {
             return Some(topic);
@@ -326,6 +329,33 @@ impl PresencePool {
         let signers = PositionSet::from_bytes(first_signer, signer_bits.as_slice());
         let round = self.rounds.entry((data.slot, subnet)).or_default();
         round.publish_if_new(topic, data, Aggregate { signers, signature }).map(|_| topic)
+    }
+
+    /// Signers that the last round has left out become likelier, by as much as that round had capacity. Even one
+    /// validator can decide a majority.
+    fn update_certain_count(
+        &mut self,
+        chain: &Chain,
+        slot: Slot,
+        subnet: u8,
+        first_signer: usize,
+    ) -> usize {
+        let max_count = chain.get_head_state().get_active_count() / PRESENCE_ROUND_MESSAGE_COUNT;
+        let last_slot = slot.saturating_sub(1);
+        self.certain_counts.retain(|key, _| (last_slot..=slot).contains(&key.0));
+        let last_rounds = self.rounds.range((last_slot, 0)..=(last_slot, u8::MAX));
+        let message_count: usize =
+            last_rounds.map(|(_, it)| it.aggregate_topic.message_count).sum();
+        let was_published = (self.rounds.get(&(last_slot, subnet)))
+            .is_some_and(|round| round.aggregate_topic.signers.contains(first_signer));
+        let count = match self.certain_counts.get(&(last_slot, first_signer)) {
+            Some(count) if !was_published => {
+                (count.max(&1) * message_count / MAX_PRESENCE_ROUND_MESSAGE_COUNT).min(max_count)
+            }
+            _ => max_count,
+        };
+        self.certain_counts.insert((slot, first_signer), count);
+        count
     }
 
     pub(super) fn get_next_deadline(&self) -> Option<Timestamp> {
@@ -339,7 +369,7 @@ impl PresencePool {
         now: Timestamp,
     ) -> Vec<(Topic, Vec<u8>)> {
         let mut messages = Vec::new();
-        for Turn { subnet, first_signer, data, active_count, .. } in
+        for Turn { subnet, first_signer, data, certain_count, .. } in
             self.turns.extract_if(.., |turn| turn.time <= now)
         {
             let Some(round) = self.rounds.get_mut(&(data.slot, subnet)) else { continue };
@@ -356,7 +386,7 @@ impl PresencePool {
             let new_parts = parts.iter().filter(|(_, part)| !part.signers.is_subset(published));
             for aggregate in merge_aggregates(new_parts.map(|(_, part)| part), scheme) {
                 let new_count = aggregate.signers.count_difference(&round.aggregate_topic.signers);
-                if is_sampled(&aggregate.signature, new_count, active_count) {
+                if is_sampled(&aggregate.signature, new_count, certain_count) {
                     messages.extend(round.publish_if_new(Topic::Aggregate, data, aggregate));
                 }
             }

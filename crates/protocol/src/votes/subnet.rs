@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cassowary_types::{
     Attestation, AttestationData, NetworkConfig, PositionSet, Slot, Timestamp, ValidatorIndex,
@@ -20,6 +21,8 @@ use crate::chain::{Chain, Subnets};
 
 /// Twelfths of a slot between two turns of one role.
 const TURN_INTERVAL_TWELFTHS: u32 = 6;
+/// The verifications of an aggregate on its way to another member of its subnet.
+const EXPECTED_HOP_COUNT: u32 = 4;
 
 /// A role's first turn, in twelfths of the vote's slot, and how long before a turn a vote must have
 /// arrived, in 24ths of a slot: long enough for the preceding roles to have had their turns.
@@ -27,21 +30,36 @@ const TURN_INTERVAL_TWELFTHS: u32 = 6;
 struct Role {
     first_turn_twelfths: u32,
     minimum_age_24ths: u32,
+    /// The earlier roles, each of whose aggregates can be late by the pool's extension.
+    rank: u32,
 }
 
-const PRIMARY_AGGREGATOR: Role = Role { first_turn_twelfths: 4, minimum_age_24ths: 0 };
-const BACKUP_AGGREGATOR: Role = Role { first_turn_twelfths: 5, minimum_age_24ths: 2 };
-const VOTER: Role = Role { first_turn_twelfths: 6, minimum_age_24ths: 5 };
+const PRIMARY_AGGREGATOR: Role = Role { first_turn_twelfths: 4, minimum_age_24ths: 0, rank: 0 };
+const BACKUP_AGGREGATOR: Role = Role { first_turn_twelfths: 5, minimum_age_24ths: 2, rank: 1 };
+const VOTER: Role = Role { first_turn_twelfths: 6, minimum_age_24ths: 5, rank: 2 };
+
+#[derive(Clone, Copy)]
+struct Timing<'a> {
+    config: &'a NetworkConfig,
+    extension: Duration,
+}
 
 impl Role {
     /// Returns the role's turn for a vote of `slot` that arrived at `arrival`.
-    fn get_turn(self, config: &NetworkConfig, slot: Slot, arrival: Timestamp) -> Timestamp {
+    fn get_turn(
+        self,
+        Timing { config, extension }: Timing,
+        slot: Slot,
+        arrival: Timestamp,
+    ) -> Timestamp {
         let first_turn = config.get_slot_time(slot, self.first_turn_twelfths);
         let interval = config.get_slot_duration() * TURN_INTERVAL_TWELFTHS / 12;
         let earliest = arrival + config.get_slot_duration() * self.minimum_age_24ths / 24;
         let turn_count =
             earliest.saturating_sub(first_turn).as_nanos().div_ceil(interval.as_nanos());
-        first_turn + interval.saturating_mul(u32::try_from(turn_count).unwrap_or(u32::MAX))
+        first_turn
+            + extension * self.rank
+            + interval.saturating_mul(u32::try_from(turn_count).unwrap_or(u32::MAX))
     }
 }
 
@@ -72,21 +90,21 @@ struct SubnetGroup {
 }
 
 impl SubnetGroup {
-    fn get_deadline(&self, config: &NetworkConfig) -> Option<Timestamp> {
+    fn get_deadline(&self, timing: Timing) -> Option<Timestamp> {
         let (arrival, role) = (self.pending.first()?.arrival, self.role?);
         if role == PRIMARY_AGGREGATOR && self.signers.count_members() == self.member_count {
             return Some(arrival);
         }
-        Some(role.get_turn(config, self.data.slot, arrival))
+        Some(role.get_turn(timing, self.data.slot, arrival))
     }
 
     /// Returns the votes to publish in a turn at `now`.
-    fn take_due_votes(&mut self, config: &NetworkConfig, now: Timestamp) -> Vec<PendingVote> {
+    fn take_due_votes(&mut self, timing: Timing, now: Timestamp) -> Vec<PendingVote> {
         if self.role != Some(VOTER) || self.pending.len() > MAX_SEPARATE_VOTE_COUNT {
             return std::mem::take(&mut self.pending);
         }
         let is_due =
-            |vote: &mut PendingVote| VOTER.get_turn(config, self.data.slot, vote.arrival) <= now;
+            |vote: &mut PendingVote| VOTER.get_turn(timing, self.data.slot, vote.arrival) <= now;
         self.pending.extract_if(.., is_due).filter(|vote| vote.is_local).collect()
     }
 }
@@ -110,11 +128,31 @@ pub struct SubnetPool {
     group_count: usize,
     /// No group has an earlier deadline.
     next_deadline: Option<Timestamp>,
+    /// The longest recent wait of an aggregate for its verification, and when it ended.
+    longest_wait: (Duration, Timestamp),
 }
 
 impl SubnetPool {
     pub fn set_local_validators(&mut self, local_validators: Arc<[ValidatorIndex]>) {
         self.local_validators = local_validators;
+    }
+
+    /// Records that an aggregate has waited for `wait` until its verification ended at `now`.
+    pub fn record_wait(&mut self, config: &NetworkConfig, wait: Duration, now: Timestamp) {
+        if wait >= self.get_longest_wait(config, now) {
+            self.longest_wait = (wait, now);
+        }
+    }
+
+    fn get_longest_wait(&self, config: &NetworkConfig, now: Timestamp) -> Duration {
+        let (wait, time) = self.longest_wait;
+        if now.abs_diff(time) < config.get_slot_duration() * 2 { wait } else { Duration::ZERO }
+    }
+
+    /// A backlog here suggests one at each relay. A later role that took an aggregate for lost would add to it.
+    fn get_timing<'a>(&self, config: &'a NetworkConfig, now: Timestamp) -> Timing<'a> {
+        let extension = self.get_longest_wait(config, now) * EXPECTED_HOP_COUNT;
+        Timing { config, extension: extension.min(config.get_slot_duration() / 6) }
     }
 
     pub fn count_groups(&self) -> usize {
@@ -142,6 +180,7 @@ impl SubnetPool {
 
     pub fn insert(&mut self, chain: &Chain, vote: SubnetVote, now: Timestamp) -> Validation {
         let SubnetVote { data, aggregate, subnet, committee, subnets, is_local } = vote;
+        let timing = self.get_timing(chain.get_config(), now);
         let is_in_subnet = |position| subnets.get_subnet(committee[position]) == subnet;
         let bounds = aggregate.signers.get_bounds();
         let is_valid = bounds.is_some_and(|(low, high)| is_in_subnet(low) && is_in_subnet(high));
@@ -173,7 +212,7 @@ impl SubnetPool {
         group.role = group.role.or(is_local.then_some(VOTER));
         if group.role.is_some() {
             group.pending.push(PendingVote { aggregate, arrival: now, is_local });
-            let deadlines = [self.next_deadline, group.get_deadline(chain.get_config())];
+            let deadlines = [self.next_deadline, group.get_deadline(timing)];
             self.next_deadline = deadlines.into_iter().flatten().min();
         }
         if self.group_count > MAX_SUBNET_GROUPS {
@@ -194,10 +233,11 @@ impl SubnetPool {
         if self.next_deadline.is_none_or(|deadline| now < deadline) {
             return attestations;
         }
+        let timing = self.get_timing(config, now);
         for group in self.groups.values_mut().flatten() {
             group.pending.retain(|vote| !pool.has_signers(&group.data, &vote.aggregate.signers));
-            if group.get_deadline(config).is_some_and(|deadline| deadline <= now) {
-                let votes = group.take_due_votes(config, now);
+            if group.get_deadline(timing).is_some_and(|deadline| deadline <= now) {
+                let votes = group.take_due_votes(timing, now);
                 let parts = votes.iter().map(|vote| &vote.aggregate);
                 let merged = merge_aggregates(parts, config.signature_scheme);
                 attestations
@@ -205,7 +245,7 @@ impl SubnetPool {
             }
         }
         let groups = self.groups.values().flatten();
-        self.next_deadline = groups.filter_map(|group| group.get_deadline(config)).min();
+        self.next_deadline = groups.filter_map(|group| group.get_deadline(timing)).min();
         attestations
     }
 
