@@ -128,6 +128,25 @@ fn late_aggregators_do_not_multiply_the_aggregates() {
 }
 
 #[test]
+fn backlog_of_verification_delays_the_backup_and_the_voters() {
+    let mut cluster = Cluster::new(16, 2048);
+    cluster.links = Box::new(|message, _| {
+        Some(Duration::from_secs(if message.topic == Topic::Aggregate { 6 } else { 0 }))
+    });
+    for slot in 0..8 {
+        cluster.run_until(slot);
+        let now = cluster.time;
+        for node in &mut cluster.nodes {
+            node.pools.record_aggregate_wait(&node.chain, now - Duration::from_secs(1), now);
+        }
+    }
+    cluster.run_until(8);
+    let aggregates = cluster.iter_published::<Attestation>(|topic| topic == Topic::Aggregate);
+    let count = aggregates.count();
+    assert!((8..=2 * 8).contains(&count), "{count} aggregates in 8 slots");
+}
+
+#[test]
 fn late_votes_become_disjoint_aggregates() {
     let mut cluster = Cluster::new(8, 2048);
     cluster.links = Box::new(|message, _| {

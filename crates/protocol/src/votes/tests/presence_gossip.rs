@@ -164,3 +164,20 @@ fn rounds_of_1024_unmerged_nodes_are_bounded_and_add_up_to_two_thirds() {
     }
     assert!(signers.count_members() > 4096 * 2 / 3, "{} signers", signers.count_members());
 }
+
+#[test]
+fn single_validator_that_a_small_round_leaves_out_is_published_within_three_rounds() {
+    let builder = ChainBuilder::new(1, 49_152);
+    let mut chain = open_chain(&builder);
+    for index in 0..8 {
+        let mut pool = PresencePool::default();
+        let is_published = (DATA.slot..DATA.slot + 3).any(|slot| {
+            pool.set_window(Some(DATA.slot), slot);
+            let message =
+                sign_presence(&builder, &chain, PresenceData { slot, ..DATA }, index..index + 1);
+            pool.add_own_message(&mut chain, &message, false, Timestamp::ZERO);
+            !pool.take_due_aggregates(SignatureScheme::StandIn, Timestamp::MAX).is_empty()
+        });
+        assert!(is_published, "validator {index}");
+    }
+}
