@@ -301,12 +301,14 @@ impl EngineMachine {
             return Err(format!("the client has {actual:?}, expected {expected:?}"));
         }
         let genesis = self.path.rules.get_genesis_head();
+        let finalized = status.finalized.filter(|it| it.number <= status.head_number);
+        let finalized = finalized.unwrap_or(ClientBlock { hash: genesis.hash, number: 0 });
         self.client = Some(ClientLink {
             executed: genesis,
-            search_end: status.head_number,
+            search_end: self.max_search_end.clamp(finalized.number, status.head_number),
             search_step: 0,
             head_number: status.head_number,
-            finalized: status.finalized.unwrap_or(ClientBlock { hash: genesis.hash, number: 0 }),
+            finalized,
             forkchoice: None,
             side_hash: None,
         });
@@ -395,6 +397,8 @@ impl EngineMachine {
         status: &PayloadStatus,
     ) -> Result<(), String> {
         let Forkchoice { head, finalized, .. } = forkchoice;
+        self.max_search_end =
+            if status.is_valid() { u64::MAX } else { head.number.saturating_sub(1) };
         let expiry_time = self.now + self.path.rules.network.get_slot_duration();
         let client = self.client.as_mut().filter(|_| status.is_valid()).ok_or_else(|| {
             format!("the client answers {} to block {} as its head", status.status, head.number)

@@ -61,6 +61,9 @@ pub struct EngineMachine {
     client: Option<ClientLink>,
     call: Option<(u64, Call)>,
     client_retry_time: Duration,
+    /// The client has refused the last update, to the block after this one. A killed client can list
+    /// blocks whose state it lacks, so the next search ends here.
+    max_search_end: u64,
     /// The payloads since the last valid one that have named another execution parent.
     other_parent_count: u64,
     /// The last reported head, and the number of its finalized block.
@@ -99,6 +102,7 @@ impl EngineMachine {
             client: None,
             call: None,
             client_retry_time: Duration::ZERO,
+            max_search_end: u64::MAX,
             other_parent_count: 0,
             reported: None,
             builds: Vec::new(),

@@ -49,6 +49,11 @@ impl ModelClient {
         self.built_blocks.clear();
     }
 
+    /// As after a kill between its writes of the canonical chain and of the state.
+    pub fn lose_state_after(&mut self, number: u64) {
+        self.blocks.retain(|_, (block_number, _)| *block_number <= number);
+    }
+
     fn execute_block(&mut self, block: &ExecutionBlock) -> PayloadStatus {
         let fields = block.get_fields();
         if self.blocks.contains_key(&fields.block_hash) {

@@ -181,6 +181,15 @@ fn client_that_has_lost_blocks_gets_exactly_those_again() {
 }
 
 #[test]
+fn client_that_lists_blocks_without_their_state_gets_them_again() {
+    let mut world = create_finalized_world();
+    world.client.lose_state_after(97);
+    world.chain.add_full_blocks([Kind::Valid]);
+    world.expect_convergence();
+    assert!(world.sent_numbers.ends_with(&[98, 99, 100, 101]), "{:?}", world.sent_numbers);
+}
+
+#[test]
 fn lost_or_damaged_state_is_derived_again_without_lowering_finality() {
     for offset in [None, Some(0), Some(2000)] {
         let mut world = create_finalized_world();
