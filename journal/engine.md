@@ -30,6 +30,7 @@ and extreme gas and fee fields, all got `INVALID` from both ethrex 24 and Ethere
 - Wrong guess: a reorganization need not show an older head in between. Judging beside the head gave a false `INVALID` ([F530](bugs/F530-judged-beside-the-head.md)). The model had accepted any known parent, so 5,000 seeds missed it.
 - A pruning client cannot judge an old invalid payload after the state directory is lost. Skipping by the client's finalized chain would solve that, but would store a wrong skip if that client's database
   is of another fork. It stalls, and says what to do.
+- Killed during an update, EthereumJS listed a block without its state, and answered `SYNCING` to it for good. A refused update now ends the next search below that block. 7 of 122 random kills then hit this case, and all recovered.
 - EthereumJS adds fields to `engine_getPayloadV4`, which alloy's decoder refuses.
 - Wrong guess: EthereumJS could build the long run. It takes 46 ms for each transaction, inside the call that starts a build, so a pool of 150 missed every slot. ethrex builds instead.
 - Of 20 planted bugs, 16 failed a test at first. The other four, all about a node or a client on another fork, got tests.
