@@ -46,7 +46,7 @@ That build had already halved the age of a usual vote to 4 slots, and charged 8 
 The first version muted every topic. A node that sheds votes under overload would then have muted its providers of blocks one after another, so ignored aggregates now mute only aggregates.
 
 An independent test with four flooders then showed honest nodes muting each other. A relayed block that a vote names could use the whole bucket at once, so a node relayed many more than its peers
-could take. It now relays at most 8 fork blocks a slot, which the threshold covers.
+could take. It now relays at most 8 fork blocks a slot, which the threshold covers. Two runs of that test then had 275 mutings, none of an honest node.
 
 The test network's flooder ran the real relay, which would have obeyed its muting and made every figure look good. It now ignores it, and takes a new identity when all peers have dropped it.
 
@@ -56,6 +56,7 @@ The test network's flooder ran the real relay, which would have obeyed its mutin
 | --- | --- |
 | Connections | `floods/requests` makes 230 handshakes a second. They took 310 ms of the network thread a second: 25% for sampling hints, and the rest in a flat profile. A limit on their rate would also refuse the joiners of a mass join and the dials of a heal. |
 | HTTP clients | Their requests are those of honest light clients, and are served, by threads of reduced priority. |
+| Stale forks under the stand-in scheme | 61 ms against 28 over a whole run. The budget counts blocks, and a slot without pairings costs less. |
 | The first slots of a flood | The bucket holds 256 blocks, so that a joiner gets a network's forks at once. |
 | Forks that the flooder claims as its head; single votes that look honest | They have only the earlier limits. No shipped flood makes such claims, and this was not measured. |
 | Many peers that each stay below the threshold of muting | Each can waste about 15 ms a slot, by calculation. |

@@ -29,3 +29,14 @@ Only groups that could not even keep up with a steady slot missed two slots. In 
 and 11 of its last 13 nodes shared one host. Without a limit, the heal's slot took 3.3 times the CPU time of a steady one.
 
 This is an inference: the failing run has no profile, and was not repeated at its full size. The scenario stays unchanged for that.
+
+## Under BLS
+
+With 96 nodes on 4 cores and a partition of 4 slots, heads were equal after 0.25 slots (dev profile). A node's head thread took 60 ms in a steady slot and 138 in the heal's, and its network thread 45 and 93.
+In that slot it made 10 status requests instead of 2, and received 23 frames that change providers instead of 3. So neither redials nor statuses explain the failing run, and they were left as they are.
+
+Small networks lack a cost of large ones. A side with a third of the nodes has neither aggregator in 44% of its subnets, and each voter there published its own aggregate: about 730 a slot
+among 5,000 nodes with validators, by calculation. Voters now publish one sum of such a subnet. The full size was not run again.
+
+A long partition with short slots is bound by signatures. In `long-partition.toml` under BLS, each of six nodes verifies the other side's 64 blocks and payloads. That took 900 ms of CPU time a node, 490 of them
+in BLS, and kept four cores busy (dev profile, traced). Three runs on four cores healed in 2.4 slots before this work, 3.1 with the trace and 1.8 on the later release build. A fourth took 14.3, beside another scenario's flood of connections on the same cores.
