@@ -61,10 +61,6 @@ impl BeaconState {
         if (self.fields.slot + 1).is_multiple_of(SLOTS_PER_PERIOD) {
             self.process_period(config.signature_scheme);
         }
-        Ok(())
-    }
-
-    pub(super) fn compress_columns(&mut self) {
         self.columns.balances.tree.compress_chunks();
         self.columns.exit_epochs.tree.compress_chunks();
         if let Some(ledger) = &mut self.ledger {
@@ -72,6 +68,7 @@ impl BeaconState {
             ledger.columns.validator_owners.tree.compress_chunks();
             ledger.columns.activation_epochs.tree.compress_chunks();
         }
+        Ok(())
     }
 
     /// Runs the steps of version 2. Returns whether an effective balance changed.

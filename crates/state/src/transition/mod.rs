@@ -85,10 +85,6 @@ fn advance_slots(
         let is_epoch_end = (state.fields.slot + 1).is_multiple_of(SLOTS_PER_EPOCH);
         if is_epoch_end {
             state.process_epoch(config, proof_check)?;
-            // A further epoch transition would expand the balances again.
-            if slot - state.fields.slot <= SLOTS_PER_EPOCH {
-                state.compress_columns();
-            }
         }
         state.fields.slot += 1;
         if is_epoch_end && let Some(upgrade) = config.schedule.get_upgrade_at(state.get_epoch()) {
