@@ -12,7 +12,8 @@ replayed 256 blocks to regenerate 12 of them. The cache now leaves its oldest st
 | Option | Result |
 | --- | --- |
 | **Compressed chunks** of balances, stakes, owners and activation and exit epochs | All cached states together then take 38 MiB; one plain column takes 15. A word is still read directly. An epoch pays 6 ms to compress the balances and 2.3 ms to expand them |
-| The same in a single pass | No faster. AVX-512 was not tried |
+| Compress only after the last epoch of a skip | No gain, since `update_chunk` compresses what it changes. A leaking period takes 2 s at 300,000 validators, against 0.6 uncompressed |
+| Compression in a single pass | No faster. AVX-512 was not tried |
 | **States and snapshots are read and written as streams** | No buffer of a whole state |
 | **Vote weights of 16 bits; a key index of 3.4 bytes a key** | Fork choice takes 20 MiB at two million, and the index 7 |
 | **Finality frees old shufflings and balance lists, and trims the heap** | The trim alone returns 10 MiB |
