@@ -34,6 +34,13 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [key-hints](key-hints.md): Key hints
 - [nonce](nonce.md): Nonces through a graph of hashes
 - [verified-signatures](verified-signatures.md): Verifying no signature twice
+- [covered-blocks](covered-blocks.md): Forward sync with covered blocks
+- [large-registry](large-registry.md): A registry of millions
+- [vote-jobs](vote-jobs.md): Votes are verified in jobs
+- [engine](engine.md): The connector to an execution client
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes at the production load
+- [flood-cost](flood-cost.md): The CPU time of floods
+- [hand-written-parts](hand-written-parts.md): Hand-written parts that crates have replaced
 
 ## Storage and history
 
@@ -56,6 +63,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [records](records.md): Joining from records
 - [request-tracker](request-tracker.md): One request tracker for all downloads
 - [shares](shares.md): Shares: when a default may delete
+- [table-or-redb](table-or-redb.md): The chain store's table, or `redb`
 
 ## Network and node
 
@@ -344,7 +352,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F267](bugs/F267-stored-start-passes-for-a-launch.md): a copy that was started before a late launch later finalizes a second chain
 - [F268](bugs/F268-former-validator-counts-as-a-copy.md): a node of release 0.3.0 whose keys were removed counts as a copy after the upgrade
 - [F275](bugs/F275-redials-stay-in-phase.md): the rare redials of lost peers stayed in phase
-- [F276](bugs/F276-lost-peers-keep-the-estimate-low.md): lost peers keep a recovered uplink's estimate low (open)
+- [F276](bugs/F276-lost-peers-keep-the-estimate-low.md): lost peers keep a recovered uplink's estimate low
 - [F277](bugs/F277-window-idles-a-slow-downlink.md): the window of shards left a slow downlink idle
 - [F290](bugs/F290-stalled-keys-disk-freezes-finality.md): a node whose keys disk stalls says `synced` with old finality
 - [F291](bugs/F291-waiting-proposal-never-expires.md): a proposal that waits for its signing record never expires
@@ -509,3 +517,19 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K100](bugs/K100-devnet-excuses-of-loss.md): The devnet checker's excuses of lost history and early full heads
 - [K101](bugs/K101-devnet-excuses-of-answers.md): The devnet checker's excuses of answers
 - [D4 and D5](bugs/D4-D5-builder-documents.md): The documents disagreed about the builder
+- [F410](bugs/F410-fork-flood-multiplies-cpu-time.md): a flood of stale forks multiplied every node's CPU time
+- [F414](bugs/F414-listener-changes-its-port.md): A connection did not follow the listening side's new port
+- [F415](bugs/F415-memory-limit-ignores-validators.md): a million validators exceeded the documented memory limit
+- [F416](bugs/F416-private-addresses-are-dialled.md): A public node dialled private addresses
+- [F424](bugs/F424-long-work-is-silent.md): Long work looked stuck
+- [F425](bugs/F425-pages-mislead.md): The pages misled their readers
+- [F426](bugs/F426-deadline-ignores-bandwidth.md): `devnet` failed joiners that used their whole link
+- [F500](bugs/F500-unusable-key-hints-stop-the-node.md): A key-hints.bin that could not be opened stopped the node
+- [F510](bugs/F510-false-announcements.md): Two false announcements took the segments of full stakers (fixed)
+- [F520](bugs/F520-record-equals-a-launch.md): A node that had reported blocks took a slow clock for a launch (fixed)
+- [F521](bugs/F521-parts-of-forged-keys.md): Verified parts were keyed by validator index (fixed)
+- [F522](bugs/F522-stored-votes-on-a-clock-set-back.md): A node whose clock was set back took old votes for its answer (fixed)
+- [F523](bugs/F523-new-node-beside-unproven-finality.md): A new node ignored the finality that its signers named (fixed)
+- [F530](bugs/F530-judged-beside-the-head.md): A follower diverged after a reorganization
+- [F531](bugs/F531-unjudged-head.md): An invalid block became a client's `latest`
+- [F532](bugs/F532-null-requests.md): ethrex built no block under Cancun

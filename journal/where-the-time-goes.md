@@ -9,3 +9,64 @@ One machine of 32 cores holds about 250 nodes with a million validators, and a b
 - what a kill of a tenth, a partition across an upgrade and a late 15% cost at that size.
 
 A run of 1,000 nodes comes first, to size the hosts and to find what would waste the large one.
+
+## The table
+
+One run of `scenarios/production/full.toml` on an earlier rebase of 46032bfb's parent, with `recording.times`: 10,000 nodes on 250 virtual hosts of 8 cores, so five nodes share a core. The hosts share their
+machines, and the hypervisor took 7% of a host at the median and 54% at the p99. Clocks agreed within about 1 ms. No promise was violated, and heads were equal 1.7 slots after the heal.
+**The run failed its scenario,** since one of 500 joiners had not verified its history at the end.
+
+| Phase | Limit: median; p99 | Half | 90% | p99 | Last | Up to the 90%, on average | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Block to head, steady, ms | 58; 84 | 155 | 243 | 500 | 1,505 | Links 77, queues and tunnels 36, relays' checks 11, import 26; 4.3 hops | Slower machines: 98% of the slowest 1% are on a tenth of the hosts, and spend 426 in the import |
+| The same as the join starts | 58; 84 | 155 | 238 | 496 | 1,408 | 77, 37, 10, 24 | The same, 100% |
+| At the join's peak, with a tenth killed | 59; 84 | 321 | 707 | 1,493 | 4,986 | 85, 57, 22, 180 | Busy and slower machines, 89%; import 1,772 |
+| In the partition, across the upgrade | 58; 74 | 219 | 567 | 1,230 | 6,012 | 75, 48, 13, 115 | The same, 99%; import 1,482 |
+| Healed, with the late 15% restarting | 59; 84 | 216 | 440 | 823 | 2,921 | 83, 51, 13, 77 | The same, 84%; import 876 |
+| Reveal to full head, steady, ms | 115; 168 | 346 | 422 | 552 | 1,158 | The key's links 71, queues 15, decryption and fsync 8, waiting for the PTC 247 | Slower machines, 100% |
+| The same as the join starts | 112; 168 | 375 | 462 | 716 | 1,243 | 74, 15, 8, 271 | The same, 100% |
+| At the join's peak | 115; 168 | 561 | 5,881 | Never | Never | 74, 26, 28, 508 | A fault and more work: all in one slot. The run's two payloads of 2 MB took 7 s to be stored at the p99 |
+| Healed | 116; 168 | 441 | 665 | 868 | 1,651 | 71, 18, 13, 339 | Waiting for the PTC, 758; 75% in two slots |
+| Joiner's start to its checkpoint, s | 5 | 80 | 148 | 206 | 303 | Medians: computing 15%, receiving 7%, and the rest waiting for a holder | Waiting for others: 4 holders replay 65 checkpoints, and the boot nodes and one holder are down for 36 s |
+| To the head, s | 7 | 157 | 266 | 377 | Never | Median 65 s after the checkpoint: 70 CPU s, 225 s of threads queued for a core, 32% of the link | More work: the two without a head had checkpoints over 60 epochs old, and imported 3 to 26 slots a second |
+| To verified history, s | 53 | 189 | 260 | 369 | Never | Median 48 s after the head: 29 CPU s, 36% of the link | Waiting for the checkpoint and the head |
+
+| Median host, percent | Nodes and launcher | Kernel, mostly packets | Hypervisor | Idle for the disk | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Steady | 14 | 7 | 4 | 0 | 75 |
+| The join's peak | 44 | 19 | 8 | 0 | 29 |
+| Partition | 52 | 15 | 5 | 0 | 28 |
+| Healed | 20 | 12 | 8 | 0 | 60 |
+
+A follower took 354 ms of CPU time a slot in slots 1 to 9, and 623 over the run: verification 286, network 182, head 129. It held 276 MiB. The targets are 150 ms and 256 MiB.
+Old reads had a p99 of 157 ms for blocks and 195 for payloads, and 90 of 263,410 failed. No share became complete, since the history has no old blocks.
+
+**How the limits are counted.** A block needs the least link delay through any relays, which the report computes for each sample, and 3 ms of import. A full head needs that delay twice, for the key and for
+the votes, and 6 ms; that is an estimate. A checkpoint is 62 MB at 100 Mbit/s, and the head adds 2 s for the keys and blocks. The history's limit is 500 times 333 MB over all honest uplinks. The steps are
+measured along each message's own path. They add up to a few ms more than the latency, since a proposer sends before it imports. The joiners' shares leave out the 50 that were killed.
+
+## What stands in the way
+
+Nothing is within twice its limit.
+
+1. **The test bed's cores.** All 40 nodes of a host import in the same instant. In slots 2 to 13, the import took 14 ms (p99 87) on the half of the hosts with the least stolen time, and 77 ms (p99 644) on the worst tenth.
+   It takes 5 to 6.5 ms on an idle core. Only nodes with cores of their own can show whether 200 ms hold.
+2. **The PTC's votes,** 247 ms against about 60. They pass a collector and then four more hops, and each hop checks a pairing before it forwards. Untried: fewer hops for the sums, and forwarding within a peer's budget before the check.
+3. **Checkpoints come from four nodes.** Joiners mostly wait. Untried: all joiners of 32 epochs share one snapshot, which they pass to each other, and replay the rest themselves.
+4. **A joiner's sync costs 70 CPU s,** beside its backfill and the live gossip, and writes 838 MB. It has one block request in flight. Untried: no vote verification and no backfill until the head is near.
+5. **About 400 aggregates a slot** on the sampled followers, where 190 were expected. Probably each late voter publishes its own vote before the aggregator's next turn.
+6. **Payloads of 2 MB after a kill.** Not profiled. At 1,000 nodes, counters showed hundreds of shard queries a slot on busy hosts.
+
+## Four rehearsals with 1,000 nodes
+
+Each had 41 nodes on 5 cores, on other hosts each time, so they compare only roughly.
+
+| Build | Result |
+| --- | --- |
+| dceb1605 | Collapsed at the start, and stayed so: 1.2 CPU s a slot, 15 s to the head. Presence after the outage made aggregators late, every voter flooded its own vote, and without a visible majority presence went on. Blocks queued behind votes |
+| Voters publish one sum; presence keys are summed by difference; votes are verified on their own thread | Still collapsed, with 835 presence messages a slot. The guess that key sums were the cost was wrong: signatures that differ in head or digest cannot merge, so their number followed the nodes |
+| Also sampled presence, and a vote queue by urgency | Recovered within three slots. Steady: 129 ms to the head, 160 ms a slot. After the kill, the nonce relay's 450 requests a slot kept hosts 80 to 99% busy until the end |
+| Also a relay to three peers a tick | 36 to 187 requests a slot, but hosts were saturated all the same, mostly by verification, and the heal took 7.7 slots, which violates P5. So the full run got 8 cores a host |
+
+The full run also has later turns for backups and voters under a backlog, which were not measured by themselves. Sampling first left a deciding validator out for up to 206 slots, which a tester found; its chance now rises while rounds have capacity.
+At the full run's start, presence still filled the sampled host for two minutes, with 688 messages a slot. The checker took over ten minutes for 10,000 nodes, until one scan of the plan left its inner loop.

@@ -102,7 +102,7 @@ impl<'a> TransferRates<'a> {
 
 /// Returns the mean size of a slot's payload on the wire.
 fn compute_live_payload_bytes(plan: &Plan) -> f64 {
-    if !plan.processes.iter().any(|process| process.role == Role::Builder) {
+    if !plan.scenario.classes.iter().any(|class| class.role == Role::Builder && class.count > 0) {
         return 0.0;
     }
     let load = &plan.scenario.payloads;
