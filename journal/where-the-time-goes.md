@@ -25,7 +25,7 @@ machines, and the hypervisor took 7% of a host at the median and 54% at the p99.
 | Healed, with the late 15% restarting | 59; 84 | 216 | 440 | 823 | 2,921 | 83, 51, 13, 77 | The same, 84%; import 876 |
 | Reveal to full head, steady, ms | 115; 168 | 346 | 422 | 552 | 1,158 | The key's links 71, queues 15, decryption and fsync 8, waiting for the PTC 247 | Slower machines, 100% |
 | The same as the join starts | 112; 168 | 375 | 462 | 716 | 1,243 | 74, 15, 8, 271 | The same, 100% |
-| At the join's peak | 115; 168 | 561 | 5,881 | Never | Never | 74, 26, 28, 508 | A fault and more work: all in one slot. The run's two payloads of 2 MB took 7 s to be stored at the p99 |
+| At the join's peak | 115; 168 | 561 | 5,881 | Never | Never | 74, 26, 28, 508 | A fault and more work: all in two slots, and 9,603 samples are missing. The run's two payloads of 2 MB took 7 s to be stored at the p99 |
 | Healed | 116; 168 | 441 | 665 | 868 | 1,651 | 71, 18, 13, 339 | Waiting for the PTC, 758; 75% in two slots |
 | Joiner's start to its checkpoint, s | 5 | 80 | 148 | 206 | 303 | Medians: computing 15%, receiving 7%, and the rest waiting for a holder | Waiting for others: 4 holders replay 65 checkpoints, and the boot nodes and one holder are down for 36 s |
 | To the head, s | 7 | 157 | 266 | 377 | Never | Median 65 s after the checkpoint: 70 CPU s, 225 s of threads queued for a core, 32% of the link | More work: the two without a head had checkpoints over 60 epochs old, and imported 3 to 26 slots a second |
