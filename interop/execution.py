@@ -1,7 +1,6 @@
 """Execution clients and connectors as processes that a test can kill and restart."""
 
 import json
-import signal
 import socket
 import subprocess
 from collections.abc import Iterator, Sequence
@@ -52,7 +51,8 @@ def run_logged(arguments: Sequence[str | Path], log_path: Path) -> Iterator[Proc
     try:
         yield process
     finally:
-        process.handle.send_signal(signal.SIGINT)
+        # The children of a shell's background job ignore SIGINT.
+        process.handle.terminate()
         try:
             process.handle.wait(TIMEOUT_SECONDS)
         finally:
