@@ -145,3 +145,35 @@ With the defaults, `simulate-network --nodes 500 --unsealed --payload-kib 91,364
 Delays and capacities are claims. A peer that claims no delay attracts its region's trees and delays one
 payload until repair has run. It is then penalized, but identities are free. A sealed payload absorbs that;
 an unsealed one does not.
+
+## The rules of trees and repair
+
+Peers tell each other their delay from the root in each stripe, their number of children and their
+capacity. A node asks the peer with the least cost to be its parent:
+
+```text
+cost  = (1 + own children in the stripe) × (delay through the peer + penalty) + price
+price = 50 ms × (the peer's children / its capacity)⁴, and above 33 s only 1 s more for each doubling
+```
+
+| Rule | Reason |
+| --- | --- |
+| Capacity is 18 children for each 50 Mbit/s of the measured uplink, up to 72. A root has 70% of that. A capacity of 0 counts as 1, with three further children. | A usual uplink sends about one copy. |
+| The peer accepts only if it is still that cheap. | Simultaneous requests do not overload it. |
+| A route carries a 64-bit Bloom filter of its path. | No cycle lasts. |
+| A parent that does not deliver its stripe of an available payload gets a penalty of 1 s, which fades over about 100 slots. | Dead and lying relays lose their children. |
+| A node changes its parent for a gain of over 10 ms. Peers hear of an offer that is 30 ms better, and only children of a worse one. | Settled trees cost no packets. |
+| One frame carries the updates of all builders. Requests and answers leave at most every 100 ms, and offers every 600 ms. | A lost parent is replaced before its subtree hears of it. |
+| A node may send 24 route frames a slot, save up to 48, and has 1,000 for a new builder's first slot. Without budget it sends no offers and keeps working parents. After 23 more frames it only answers. | Joins, crashes and partitions cause no storm. Repair carries payloads meanwhile. |
+
+The builder's node sends at twice the uplink rate of its slowest peer, since relays forward at that rate and slow
+downlinks would overflow. It sends at least 50 Mbit/s, and finishes within a sixth of a slot.
+
+Behind a slow link, every stripe stalls and gets several sources. These rules keep what they send together near one copy:
+
+| Rule | Reason |
+| --- | --- |
+| If shards still arrive 250 ms after the first request or duplicate, the node *cancels* those that it has, at each source of their stripe and every 40 ms. | The sources drop them from their queues. Releases before 0.5.2 ignore cancellations. |
+| Requested shards leave in random order, and beyond 128 KiB for each peer within its congestion window. | Two sources rarely send one shard at the same time, and the rest can still be cancelled. |
+| A parent owes no cancelled shard, unless it has delivered at most half of its shards and an eighth of what the best source has. | Slow relays lose their children, whatever capacity they claim. |
+| If shards have waited 500 ms for a valid header, the node cancels their push. It requests the stripes once it has the header. | A node that is behind needs its downlink for the earlier payloads. |

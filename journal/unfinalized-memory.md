@@ -213,3 +213,26 @@ It rose from 145 MiB in release 0.3.0 to 184, in one run each, side by side on a
 | The Reed-Solomon tables, which are now computed ahead of use | One more mapping of their size, 8 MiB. |
 | The Bloom filter | One more mapping of its size, 2 MiB. |
 | The table's entries, and more fork blocks | The rest is in the main heap. Near the end a node held 5,400 to 5,500 blocks, against 3,400 to 3,600. The runs had 5.5 MiB, and up to 8 MiB of written entries and 4 MiB of changed ones stay in memory. |
+
+## The rules of folding
+
+The *horizon* is at least 512 slots before the newest live block. Before it, only each validator's latest
+vote is kept, and each *interval* of 256 slots moves a block to the `SpillStore` unless a descent could turn or end there. What 16 intervals keep is
+folded again as one interval of the next level, so at most 15 intervals of each of 6 levels remain.
+
+| A block stays if | Because |
+| --- | --- |
+| A latest vote, a newer vote or the justified checkpoint names it | It has weight of its own, or starts the descent |
+| Its parent or a child is in another interval | Intervals unfold separately |
+| It is viable and its child is not, or it is that child | It decides viability |
+| The chains of two such blocks part at it | They compete by weight |
+| Between two of the above, it is the first at which a descent without weight turns off: to a sibling with a higher root, or to a payload that the chain does not include | Later ones are never taken |
+| Between two of the above, it is the last with a viable leaf off their chain, and the lower one may have none | A descent with weight turns off there |
+| It is the first or the last block of the best side branch at one of these | The first is ranked by its root, and the last is the head |
+
+A block, payload or vote that names an old block first unfolds the intervals around that block, one of each level. If a checkpoint before
+the horizon is finalized, pruning could uncover votes that were dropped, so the node starts a new fork choice there
+from the stored blocks and its vote pools. The node passes a block to fork choice only once it is connected.
+
+A fold and an unfolding each rebuild the tree, which takes the head thread 2 to 5 µs for each block in memory. A fold is due once in 1,024 blocks, and runs two thirds into a slot,
+after the deadlines of the block and the payload. An import folds only if that is overdue by 256 blocks: during sync, or after an unfolding.

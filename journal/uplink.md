@@ -99,3 +99,26 @@ The runs beside Linux's own TCP were not repeated.
 - Shards have no window until they overflow a path. With unsealed 10 MiB payloads on 120 nodes, queues still drop 2.1% of the run's datagrams (5.7% before), and the p99 is 3,150 ms against a bound of 1,720.
   On a later build, a window for all shards beyond 128 or 256 KiB in flight moved that from 1.4% and 2,944 ms to 1.2% and about 2,730 ms in one seed. It was not kept: many parents share one downlink, so the receiver would have to pace them.
 - Shapers that allow large bursts, Wi-Fi and cellular links are not tested.
+
+## The estimator's rules
+
+The node evaluates the acknowledgements of all connections for each 100 ms of sending. A packet's delay on its way to the peer, above the
+connection's minimum, shows when it left the link, which gives a lower bound of the rate. One burst of 30 KB is enough.
+
+| Observation | Effect |
+| --- | --- |
+| Fewer than two bursts have found the link without a queue | The rate is 1 Gbit/s. The node sends 80 KB of padding to up to 8 peers, 2, 3, 5, 9 and so on seconds after its first peer. |
+| A bound above the rate, which other peers confirm within 30% (10% in bulk transfers) | The rate rises to 99% of it. The pacer lets 8 ms of data out at once, so a faster link shows in any burst. |
+| Over 12 ms of queueing on every connection, including an idle one that is pinged | The rate falls to what was delivered, but to no less than half of the link's capacity, so that a TCP flow cannot starve the node. |
+| A burst of frames has built that queue by itself, or lost over 70% | The capacity becomes the highest bound since the previous such burst. It stays above 40% of its peak, unless the burst had loss and a survey. |
+| The rate is unknown, or the last such burst was below 70% of the peak | The next burst counts only with a *survey*, which is a ping of all peers in its midst. |
+| Any one peer got a packet with under half of the delay that the burst's rate would have caused | The burst lowers nothing. Peers that lose or delay packets thus cannot throttle the node for the others. |
+| Bulk transfers get under half of the capacity, beside a queue | After a survey, the rate falls to 80% of what was delivered. If the queue disappears within 2 s, it was the node's own, and the rate stays. Otherwise the rate returns, and the test waits for 20 s. |
+| Least round trips have fallen by 4 ms, more often than half the number of connections | They included a queue. During bulk transfers, history pauses for 100 ms, at most once in 2 s, and a ping of each peer then measures the empty link. |
+| Less loss, or a queue on some connections only | None |
+| 3 s without a burst | The rate returns to the capacity. |
+
+Shards have a deadline, so their window always allows 1.25 times the rate that the connection delivered in the last 200 ms.
+
+A node with one peer cannot tell its uplink's queue from the path's. Behind a queue, its window therefore falls below that of a TCP, for as long as that does not lower the rate.
+A peer whose acknowledgements are long overdue gets no bulk data.
