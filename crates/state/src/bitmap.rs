@@ -1,6 +1,6 @@
 //! A fixed set of offsets, which maps each member to its index in a dense list.
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Bitmap<const WORD_COUNT: usize>(pub [u64; WORD_COUNT]);
 
 impl<const WORD_COUNT: usize> Bitmap<WORD_COUNT> {

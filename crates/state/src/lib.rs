@@ -26,6 +26,7 @@ mod participation;
 mod registry;
 mod selection;
 mod shuffling;
+mod simd;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -57,9 +57,18 @@ impl Chunk {
     }
 
     pub fn copy_words(&self) -> Words {
+        *self.read_words(&mut [0; CHUNK_WORDS])
+    }
+
+    /// Uses `buffer` only if the chunk is compressed.
+    #[inline]
+    pub fn read_words<'a>(&'a self, buffer: &'a mut Words) -> &'a Words {
         match self {
-            Self::Plain(words) => **words,
-            Self::Compressed(compressed) => compressed.decompress(),
+            Self::Plain(words) => words,
+            Self::Compressed(compressed) => {
+                compressed.decompress(buffer);
+                buffer
+            }
         }
     }
 
@@ -68,8 +77,9 @@ impl Chunk {
     pub fn get_items<T: Pod>(&self, start: usize, count: usize) -> Cow<'_, [T]> {
         match self {
             Self::Plain(words) => bytemuck::cast_slice(words.as_slice())[start..][..count].into(),
-            Self::Compressed(compressed) => {
-                bytemuck::cast_slice(&compressed.decompress())[start..][..count].to_vec().into()
+            Self::Compressed(_) => {
+                let mut buffer = [0; CHUNK_WORDS];
+                bytemuck::cast_slice(self.read_words(&mut buffer))[start..][..count].to_vec().into()
             }
         }
     }
@@ -92,8 +102,8 @@ impl Chunk {
     pub fn make_mut(&mut self) -> &mut Words {
         match self {
             Self::Plain(words) => words.make_mut(),
-            Self::Compressed(compressed) => {
-                *self = Self::Plain(Hashed::new(compressed.decompress()));
+            Self::Compressed(_) => {
+                *self = Self::Plain(Hashed::new(self.copy_words()));
                 self.make_mut()
             }
         }

@@ -164,8 +164,9 @@ impl ChunkTree {
 
 fn cache_chunk_roots(chunks: &[&Chunk]) {
     let mut level = vec![0; chunks.len() * CHUNK_BYTES / 2];
+    let mut buffer = [0; CHUNK_WORDS];
     for (chunk, parents) in chunks.iter().zip(level.chunks_exact_mut(CHUNK_BYTES / 2)) {
-        hash_blocks(&chunk.get_items(0, CHUNK_BYTES), parents);
+        hash_blocks(bytemuck::bytes_of(chunk.read_words(&mut buffer)), parents);
     }
     let mut parents = vec![0; level.len() / 2];
     for _ in 1..CHUNK_HEIGHT {
@@ -283,11 +284,12 @@ impl<T: Pod + PartialEq> Column<T> {
 
     /// Lets `update` change the items of a chunk. An unchanged chunk stays shared and keeps its root.
     pub fn update_chunk(&mut self, chunk_index: usize, update: impl FnOnce(&mut [T])) {
-        let old_words = self.tree.contents.chunks[chunk_index].copy_words();
+        let mut buffer = [0; CHUNK_WORDS];
+        let old_words = self.tree.contents.chunks[chunk_index].read_words(&mut buffer);
         let (mut words, item_count) =
-            (old_words, self.tree.count_chunk_bytes(chunk_index) / size_of::<T>());
+            (*old_words, self.tree.count_chunk_bytes(chunk_index) / size_of::<T>());
         update(&mut bytemuck::cast_slice_mut(&mut words)[..item_count]);
-        if words != old_words {
+        if words != *old_words {
             let chunk = Chunk::new(&words, self.tree.layout.is_compressible());
             self.tree.contents.make_mut().chunks[chunk_index] = chunk;
         }

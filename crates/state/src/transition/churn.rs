@@ -5,8 +5,9 @@ use cassowary_types::{Gwei, get_epoch};
 use super::epoch::{DOWNWARD_THRESHOLD, UPWARD_THRESHOLD};
 use super::exits::{EJECTION_INCREMENTS, EXIT_DELAY_EPOCHS};
 use crate::BeaconState;
-use crate::column::Column;
+use crate::column::{Column, is_all_zero};
 use crate::fields::{EXIT_INITIATED, GWEI_PER_INCREMENT};
+use crate::simd::run_vectorized;
 
 /// Nothing is scheduled, and no weight rises, while the finalized checkpoint is more epochs old.
 const MAX_FINALITY_DELAY: u64 = 4;
@@ -120,28 +121,38 @@ impl BeaconState {
     fn follow_balances(&mut self, may_recover: bool) -> bool {
         let (columns, stakes) = (&self.columns, &self.get_ledger().columns.stakes);
         let mut changes = Vec::new();
-        for (chunk_index, balances) in columns.balances.iter_chunks().enumerate() {
-            let start = chunk_index * Column::<Gwei>::CHUNK_ITEMS;
-            let weights = columns.effective_balances.get_run(start, balances.len());
-            if crate::column::is_all_zero(bytemuck::cast_slice(&weights)) {
-                continue;
-            }
-            let stakes = stakes.get_run(start, balances.len());
-            let rows = balances.iter().zip(&*weights).zip(&*stakes);
-            for (index, ((&balance, &weight), &stake)) in (start..).zip(rows) {
-                let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
-                let has_recovered = || {
-                    balance > effective_balance + UPWARD_THRESHOLD
-                        || balance >= u64::from(stake) * GWEI_PER_INCREMENT
-                };
-                if balance + DOWNWARD_THRESHOLD < effective_balance
-                    || ((weight != 0) & (weight < stake)
-                        && may_recover
-                        && has_recovered()
-                        && columns.validator_flags.get(index) & EXIT_INITIATED == 0)
+        let must_change = |((&balance, &weight), &stake): ((&Gwei, &u16), &u16)| {
+            let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
+            let has_fallen = balance < effective_balance.saturating_sub(DOWNWARD_THRESHOLD);
+            let has_recovered = (balance > effective_balance + UPWARD_THRESHOLD)
+                | (balance >= u64::from(stake) * GWEI_PER_INCREMENT);
+            has_fallen | (may_recover & (weight != 0) & (weight < stake) & has_recovered)
+        };
+        let mut starts = (0..).step_by(Column::<Gwei>::CHUNK_ITEMS);
+        for stakes in stakes.iter_chunks() {
+            for (stakes, start) in stakes.chunks(Column::<Gwei>::CHUNK_ITEMS).zip(&mut starts) {
+                let weights = &*columns.effective_balances.get_run(start, stakes.len());
+                if is_all_zero(bytemuck::cast_slice(weights)) {
+                    continue;
+                }
+                let balances = columns.balances.get_run(start, stakes.len());
+                let rows = balances.iter().zip(weights).zip(stakes);
+                let has_change = run_vectorized(
+                    #[inline(always)]
+                    || rows.clone().fold(false, |has_change, row| has_change | must_change(row)),
+                );
+                if !has_change {
+                    continue;
+                }
+                for (index, ((balance, &weight), &stake)) in
+                    (start..).zip(rows).filter(|it| must_change(it.1))
                 {
                     let new_weight = (balance / GWEI_PER_INCREMENT).min(stake.into()) as u16;
-                    changes.push((index, weight, new_weight));
+                    if new_weight < weight
+                        || columns.validator_flags.get(index) & EXIT_INITIATED == 0
+                    {
+                        changes.push((index, weight, new_weight));
+                    }
                 }
             }
         }

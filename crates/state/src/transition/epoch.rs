@@ -10,13 +10,14 @@ use super::exits::EJECTION_INCREMENTS;
 use crate::column::Column;
 use crate::fields::{EXITED, GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS};
 use crate::participation::{FLAG_COUNT, Participation};
+use crate::simd::run_vectorized;
 use crate::{BeaconState, StateError};
 
 pub(super) const DOWNWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT / 4;
 pub(super) const UPWARD_THRESHOLD: Gwei = GWEI_PER_INCREMENT * 5 / 4;
 
 /// Returns a negative value if the effective balance `weight` must follow `balance`. It has no
-/// comparison, so a loop over it vectorizes with SSE2.
+/// comparison, so a loop over it vectorizes with SSE2 too.
 #[inline]
 fn get_hysteresis_margin(balance: Gwei, weight: u16) -> i64 {
     let weight = u64::from(weight);
@@ -34,8 +35,7 @@ impl BeaconState {
         proof_check: ProofCheck,
     ) -> Result<(), StateError> {
         self.process_finality();
-        self.process_vote_rewards()?;
-        self.settle_pending_rewards();
+        self.process_rewards()?;
         let has_weight_change = match self.ledger {
             Some(_) => self.process_ledger(config, proof_check),
             None => self.update_effective_balances() | self.process_exits(),
@@ -88,8 +88,11 @@ impl BeaconState {
             let weights = &*self.columns.effective_balances.get_run(start, balances.len());
             let get_margin =
                 |(balance, weight): (&Gwei, &u16)| get_hysteresis_margin(*balance, *weight);
-            if balances.iter().zip(weights).map(get_margin).fold(0, |bits, margin| bits | margin)
-                >= 0
+            let margins = balances.iter().zip(weights).map(get_margin);
+            if run_vectorized(
+                #[inline(always)]
+                || margins.fold(0, |bits, margin| bits | margin),
+            ) >= 0
             {
                 continue;
             }
@@ -136,7 +139,11 @@ impl BeaconState {
             for flag in 0..FLAG_COUNT {
                 let weigh =
                     |(weight, mask): (&u16, &u8)| u32::from(*weight * u16::from(mask >> flag & 1));
-                totals[flag] += u64::from(weights.iter().zip(masks).map(weigh).sum::<u32>());
+                let weights = weights.iter().zip(masks).map(weigh);
+                totals[flag] += u64::from(run_vectorized(
+                    #[inline(always)]
+                    || weights.sum::<u32>(),
+                ));
             }
         }
         self.fields.flag_weights.make_mut().current_epoch = totals;

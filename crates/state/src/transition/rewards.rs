@@ -5,7 +5,8 @@ use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 
 use crate::column::{Column, is_all_zero};
 use crate::fields::GWEI_PER_INCREMENT;
-use crate::participation::{FLAG_COUNT, HEAD_FLAG, TARGET_FLAG};
+use crate::participation::{FLAG_COUNT, HEAD_FLAG, SOURCE_FLAG, TARGET_FLAG};
+use crate::simd::run_vectorized;
 use crate::{BeaconState, StateError};
 
 const BASE_REWARD_FACTOR: u64 = 64;
@@ -18,7 +19,7 @@ const SHARE_DENOMINATOR: u64 = 64;
 const MIN_EPOCHS_TO_INACTIVITY_PENALTY: u64 = 4;
 const INACTIVITY_SCORE_BIAS: u32 = 4;
 const INACTIVITY_SCORE_RECOVERY_RATE: u32 = 16;
-const INACTIVITY_PENALTY_QUOTIENT: u128 = 1 << 24;
+const INACTIVITY_PENALTY_QUOTIENT: u64 = 1 << 24;
 
 fn has_target(mask: u8) -> bool {
     mask >> TARGET_FLAG & 1 == 1
@@ -43,9 +44,72 @@ pub(super) fn compute_next_score(score: u32, mask: u8, weight: u16, is_leaking: 
 #[inline]
 pub(super) fn compute_inactivity_penalty(score: u32, mask: u8, weight: u16) -> Gwei {
     let score = if has_target(mask) { 0 } else { score };
-    let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
-    let quotient = u128::from(INACTIVITY_SCORE_BIAS) * INACTIVITY_PENALTY_QUOTIENT;
-    (u128::from(effective_balance) * u128::from(score) / quotient) as Gwei
+    let quotient = u64::from(INACTIVITY_SCORE_BIAS) * INACTIVITY_PENALTY_QUOTIENT;
+    // `product * GWEI_PER_INCREMENT` can exceed 64 bits, and neither part does.
+    let product = u64::from(weight) * u64::from(score);
+    product / quotient * GWEI_PER_INCREMENT + product % quotient * GWEI_PER_INCREMENT / quotient
+}
+
+/// The balance change per effective increment for each flag, first without it and then with it.
+type FlagDeltas = [[i64; 2]; FLAG_COUNT];
+
+/// Returns the reward and the penalty, of which one is zero.
+fn apply_delta(balance: &mut Gwei, delta: i64) -> (Gwei, Gwei) {
+    let old_balance = std::mem::replace(balance, balance.saturating_add_signed(delta));
+    (balance.saturating_sub(old_balance), old_balance.saturating_sub(*balance))
+}
+
+/// Returns the sums of the rewards and of the penalties.
+fn apply_deltas(
+    balances: &mut [Gwei],
+    weights: &[u16],
+    masks: &[u8],
+    deltas: FlagDeltas,
+) -> (Gwei, Gwei) {
+    // The base reward is below 2^21, also if the total weight is one increment.
+    let base_delta = deltas.iter().map(|[without, _]| without).sum::<i64>() as i32;
+    let gains = deltas.map(|[without, with]| (with - without) as i32);
+    run_vectorized(
+        #[inline(always)]
+        || {
+            let (mut rewards, mut penalties) = (0, 0);
+            for ((balance, weight), mask) in balances.iter_mut().zip(weights).zip(masks) {
+                let get_gain = |flag: usize| gains[flag] & -i32::from(mask >> flag & 1);
+                let delta = base_delta
+                    + get_gain(SOURCE_FLAG)
+                    + get_gain(TARGET_FLAG)
+                    + get_gain(HEAD_FLAG);
+                let scale = |delta: i32| u64::from(delta.max(0) as u32) * u64::from(*weight);
+                let (reward, penalty) = (scale(delta).min(!*balance), scale(-delta).min(*balance));
+                *balance = *balance + reward - penalty;
+                (rewards, penalties) = (rewards + reward, penalties + penalty);
+            }
+            (rewards, penalties)
+        },
+    )
+}
+
+/// Returns the sum of the penalties.
+fn apply_inactivity_penalties(
+    balances: &mut [Gwei],
+    weights: &[u16],
+    masks: &[u8],
+    scores: &[u32],
+) -> Gwei {
+    run_vectorized(
+        #[inline(always)]
+        || {
+            let mut penalties = 0;
+            for (((balance, score), weight), mask) in
+                balances.iter_mut().zip(scores).zip(weights).zip(masks)
+            {
+                let penalty = (*balance).min(compute_inactivity_penalty(*score, *mask, *weight));
+                *balance -= penalty;
+                penalties += penalty;
+            }
+            penalties
+        },
+    )
 }
 
 impl BeaconState {
@@ -81,13 +145,10 @@ impl BeaconState {
 
     /// Applies a reward or a penalty.
     pub(crate) fn change_balance(&mut self, index: usize, delta: i64) {
-        let old_balance = self.columns.balances.get(index);
-        let balance = old_balance.saturating_add_signed(delta);
+        let mut balance = self.columns.balances.get(index);
+        let (reward, penalty) = apply_delta(&mut balance, delta);
         self.columns.balances.set(index, balance);
-        self.record_issuance(
-            balance.saturating_sub(old_balance),
-            old_balance.saturating_sub(balance),
-        );
+        self.record_issuance(reward, penalty);
     }
 
     /// Returns the flag mask of each validator that was activated by `epoch`, 0 if it is slashed. `epoch` is
@@ -115,58 +176,60 @@ impl BeaconState {
         (is_leaking, is_suspended)
     }
 
-    /// Pays for the votes of the previous epoch.
-    pub(super) fn process_vote_rewards(&mut self) -> Result<(), StateError> {
-        let Some(previous_epoch) = self.get_epoch().checked_sub(1) else { return Ok(()) };
-        let (is_leaking, is_suspended) = self.classify_epoch(previous_epoch);
-        if is_suspended {
-            return Ok(());
+    /// Pays for the votes of the previous epoch, and for the blocks of the current one.
+    pub(super) fn process_rewards(&mut self) -> Result<(), StateError> {
+        let (mut masks, mut deltas) = (Vec::new(), FlagDeltas::default());
+        if let Some(previous_epoch) = self.get_epoch().checked_sub(1)
+            && let (is_leaking, false) = self.classify_epoch(previous_epoch)
+        {
+            masks = self.expand_unslashed_flags(previous_epoch)?;
+            deltas = self.compute_flag_deltas(is_leaking);
+            // Outside a leak, recovery exceeds the bias, so zero scores stay zero.
+            if is_leaking || !self.columns.inactivity_scores.is_zero() {
+                self.update_inactivity_scores(&masks, is_leaking);
+            }
         }
-        let masks = self.expand_unslashed_flags(previous_epoch)?;
-        let deltas = self.compute_deltas_per_increment(is_leaking);
-        match self.ledger {
-            Some(_) => self.apply_deltas::<true>(&masks, deltas),
-            None => self.apply_deltas::<false>(&masks, deltas),
-        }
-        // Outside a leak, recovery exceeds the bias, so zero scores stay zero.
-        if is_leaking || !self.columns.inactivity_scores.is_zero() {
-            self.process_inactivity(&masks, is_leaking);
-        }
+        let block_deltas = self.take_pending_rewards();
+        self.update_balances(&masks, deltas, &block_deltas);
         Ok(())
     }
 
-    /// `deltas` has the balance change per effective increment for each of `masks`.
-    fn apply_deltas<const COUNTS_SUPPLY: bool>(
+    /// Applies `flag_deltas` and the inactivity penalties to the validators that `masks` covers, and then
+    /// `block_deltas`. It takes one pass, since each one recompresses the balances.
+    fn update_balances(
         &mut self,
-        masks: &[u8],
-        deltas: [i64; 1 << FLAG_COUNT],
+        mut masks: &[u8],
+        flag_deltas: FlagDeltas,
+        mut block_deltas: &[(usize, i64)],
     ) {
-        let chunk_items = Column::<Gwei>::CHUNK_ITEMS;
+        const CHUNK_ITEMS: usize = Column::<Gwei>::CHUNK_ITEMS;
         let (columns, mut rewards, mut penalties) = (&mut self.columns, 0, 0);
-        for (chunk_index, masks) in masks.chunks(chunk_items).enumerate() {
-            let weights =
-                &*columns.effective_balances.get_run(chunk_index * chunk_items, masks.len());
+        for start in (0..columns.balances.len()).step_by(CHUNK_ITEMS) {
+            let masks = masks.split_off(..masks.len().min(CHUNK_ITEMS)).unwrap_or_default();
+            let count = block_deltas.iter().take_while(|it| it.0 < start + CHUNK_ITEMS).count();
+            let block_deltas = block_deltas.split_off(..count).unwrap_or_default();
+            let weights = &*columns.effective_balances.get_run(start, masks.len());
             // A chunk of exited validators stays shared, and keeps its root.
-            if is_all_zero(bytemuck::cast_slice(weights)) {
+            if block_deltas.is_empty() && is_all_zero(bytemuck::cast_slice(weights)) {
                 continue;
             }
-            columns.balances.update_chunk(chunk_index, |balances| {
-                for ((balance, weight), mask) in balances.iter_mut().zip(weights).zip(masks) {
-                    let delta = deltas[usize::from(*mask) % deltas.len()] * i64::from(*weight);
-                    let old_balance =
-                        std::mem::replace(balance, balance.saturating_add_signed(delta));
-                    if COUNTS_SUPPLY {
-                        rewards += balance.saturating_sub(old_balance);
-                        penalties += old_balance.saturating_sub(*balance);
-                    }
+            let scores = &*columns.inactivity_scores.get_run(start, masks.len());
+            columns.balances.update_chunk(start / CHUNK_ITEMS, |balances| {
+                let issuance = apply_deltas(balances, weights, masks, flag_deltas);
+                (rewards, penalties) = (rewards + issuance.0, penalties + issuance.1);
+                if !is_all_zero(bytemuck::cast_slice(scores)) {
+                    penalties += apply_inactivity_penalties(balances, weights, masks, scores);
+                }
+                for &(index, delta) in block_deltas {
+                    let issuance = apply_delta(&mut balances[index - start], delta);
+                    (rewards, penalties) = (rewards + issuance.0, penalties + issuance.1);
                 }
             });
         }
         self.record_issuance(rewards, penalties);
     }
 
-    /// Returns the balance change per effective increment for each flag, first without it and then with it.
-    pub(super) fn compute_flag_deltas(&self, is_leaking: bool) -> [[i64; 2]; FLAG_COUNT] {
+    pub(super) fn compute_flag_deltas(&self, is_leaking: bool) -> FlagDeltas {
         let base_reward = self.get_base_reward_per_increment();
         let get_flag_delta = |flag: usize, has_flag: bool| {
             let share = base_reward * FLAG_SHARES[flag];
@@ -183,62 +246,42 @@ impl BeaconState {
         std::array::from_fn(|flag| [false, true].map(|has_flag| get_flag_delta(flag, has_flag)))
     }
 
-    /// Returns the balance change per effective increment for each flag mask.
-    fn compute_deltas_per_increment(&self, is_leaking: bool) -> [i64; 1 << FLAG_COUNT] {
-        let deltas = self.compute_flag_deltas(is_leaking);
-        std::array::from_fn(|mask| (0..FLAG_COUNT).map(|flag| deltas[flag][mask >> flag & 1]).sum())
-    }
-
-    fn process_inactivity(&mut self, masks: &[u8], is_leaking: bool) {
-        const BALANCE_ITEMS: usize = Column::<Gwei>::CHUNK_ITEMS;
-        const SCORE_ITEMS: usize = Column::<u32>::CHUNK_ITEMS;
+    fn update_inactivity_scores(&mut self, masks: &[u8], is_leaking: bool) {
+        const CHUNK_ITEMS: usize = Column::<u32>::CHUNK_ITEMS;
         let columns = &mut self.columns;
-
-        for (chunk_index, masks) in masks.chunks(SCORE_ITEMS).enumerate() {
+        for (chunk_index, masks) in masks.chunks(CHUNK_ITEMS).enumerate() {
             let weights =
-                columns.effective_balances.get_run(chunk_index * SCORE_ITEMS, masks.len());
+                &*columns.effective_balances.get_run(chunk_index * CHUNK_ITEMS, masks.len());
             columns.inactivity_scores.update_chunk(chunk_index, |scores| {
-                for ((score, mask), weight) in scores.iter_mut().zip(masks).zip(&*weights) {
-                    *score = compute_next_score(*score, *mask, *weight, is_leaking);
-                }
+                run_vectorized(
+                    #[inline(always)]
+                    || {
+                        for ((score, mask), weight) in scores.iter_mut().zip(masks).zip(weights) {
+                            *score = compute_next_score(*score, *mask, *weight, is_leaking);
+                        }
+                    },
+                )
             });
         }
-
-        let mut penalties = 0;
-        for (chunk_index, masks) in masks.chunks(BALANCE_ITEMS).enumerate() {
-            let start = chunk_index * BALANCE_ITEMS;
-            let scores = &*columns.inactivity_scores.get_run(start, masks.len());
-            if is_all_zero(bytemuck::cast_slice(scores)) {
-                continue;
-            }
-            let weights = &*columns.effective_balances.get_run(start, masks.len());
-            columns.balances.update_chunk(chunk_index, |balances| {
-                for (((balance, score), weight), mask) in
-                    balances.iter_mut().zip(scores).zip(weights).zip(masks)
-                {
-                    let penalty =
-                        (*balance).min(compute_inactivity_penalty(*score, *mask, *weight));
-                    *balance -= penalty;
-                    penalties += penalty;
-                }
-            });
-        }
-        self.record_issuance(0, penalties);
     }
 
-    /// Pays the proposers and the sync committee for the blocks of the current epoch.
-    pub(super) fn settle_pending_rewards(&mut self) {
+    /// Returns the balance changes of the proposers and the sync committee for the blocks of the current epoch,
+    /// by validator. Those of one validator keep their order, which matters at a zero balance.
+    fn take_pending_rewards(&mut self) -> Vec<(usize, i64)> {
         let pending = std::mem::take(&mut self.fields.pending_rewards);
-        let proposers = self.fields.proposer_lookahead.clone();
-        for (proposer, reward) in proposers.iter().zip(&pending.proposer_rewards) {
-            self.change_balance(*proposer as usize, *reward as i64);
-        }
         let seat_reward = self.get_sync_seat_reward() as i64;
-        let seats = self.fields.current_sync_indices.clone();
-        for (member, signed_count) in seats.iter().zip(&pending.sync_signature_counts) {
+        let proposer_deltas = pending.proposer_rewards.iter().map(|reward| *reward as i64);
+        let seat_deltas = pending.sync_signature_counts.iter().map(|signed_count| {
             let missed_count = pending.block_count as i64 - i64::from(*signed_count);
-            let delta = seat_reward * (i64::from(*signed_count) - missed_count);
-            self.change_balance(*member as usize, delta);
-        }
+            seat_reward * (i64::from(*signed_count) - missed_count)
+        });
+        let mut deltas = Vec::from_iter(
+            (self.fields.proposer_lookahead.iter().zip(proposer_deltas))
+                .chain(self.fields.current_sync_indices.iter().zip(seat_deltas))
+                .filter(|(_, delta)| *delta != 0)
+                .map(|(index, delta)| (*index as usize, delta)),
+        );
+        deltas.sort_by_key(|(index, _)| *index);
+        deltas
     }
 }

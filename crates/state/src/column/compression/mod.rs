@@ -1,6 +1,9 @@
 //! The compressed form of a chunk, in which any word can be read directly. Three filters drop in turn the zero
 //! words, the repeated ones, and the upper halves that most words share. See `journal/large-registry.md`.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
 use super::chunk::{CHUNK_WORDS, Words};
 use crate::bitmap::Bitmap;
 
@@ -11,6 +14,7 @@ const SAMPLE_COUNT: usize = 9;
 
 /// Each mask refers to the words that the preceding filter has kept.
 #[derive(Clone)]
+#[cfg_attr(test, derive(Debug, PartialEq))]
 pub struct CompressedWords {
     nonzero: Mask,
     /// The words that differ from their predecessor.
@@ -55,16 +59,41 @@ fn join_halves(upper: u32, lower: u32) -> u64 {
     u64::from(upper) << 32 | u64::from(lower)
 }
 
+/// `get_half` returns the upper half of one of the `distinct_count` words.
+fn select_shared_half(distinct_count: usize, get_half: impl Fn(usize) -> u32) -> u32 {
+    let mut samples: [_; SAMPLE_COUNT] =
+        std::array::from_fn(|index| get_half(index * distinct_count / SAMPLE_COUNT));
+    *samples.select_nth_unstable(SAMPLE_COUNT / 2).1
+}
+
 impl CompressedWords {
     pub fn compress(words: &Words) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if crate::simd::has_avx512() {
+            // SAFETY: the CPU has the instructions.
+            #[allow(unsafe_code)]
+            return unsafe { avx512::compress(words) };
+        }
+        Self::compress_portably(words)
+    }
+
+    pub fn decompress(&self, words: &mut Words) {
+        #[cfg(target_arch = "x86_64")]
+        if crate::simd::has_avx512() {
+            // SAFETY: the CPU has the instructions.
+            #[allow(unsafe_code)]
+            return unsafe { avx512::decompress(self, words) };
+        }
+        *words = self.decompress_portably();
+    }
+
+    fn compress_portably(words: &Words) -> Self {
         let (mut words, mut previous) = (*words, 0);
         let (nonzero, count) = filter_words(&mut words, CHUNK_WORDS, |word| word != 0);
         let (distinct, distinct_count) =
             filter_words(&mut words, count, |word| std::mem::replace(&mut previous, word) != word);
         let lower_halves = words.map(|word| word as u32);
-        let mut samples: [_; SAMPLE_COUNT] =
-            std::array::from_fn(|index| words[index * distinct_count / SAMPLE_COUNT]);
-        let shared_half = get_upper_half(*samples.select_nth_unstable(SAMPLE_COUNT / 2).1);
+        let shared_half = select_shared_half(distinct_count, |index| get_upper_half(words[index]));
         let (wide, wide_count) =
             filter_words(&mut words, distinct_count, |word| get_upper_half(word) != shared_half);
         let upper_halves = words[..wide_count].iter().copied().map(get_upper_half);
@@ -72,7 +101,7 @@ impl CompressedWords {
         Self { nonzero, distinct, wide, shared_half, distinct_count, halves }
     }
 
-    pub fn decompress(&self) -> Words {
+    fn decompress_portably(&self) -> Words {
         let (lower_halves, upper_halves) = self.halves.split_at(self.distinct_count);
         let (mut distinct_words, mut words) = ([0; CHUNK_WORDS], [0; CHUNK_WORDS]);
         for (word, lower) in distinct_words.iter_mut().zip(lower_halves) {
@@ -90,6 +119,14 @@ impl CompressedWords {
     }
 
     pub fn get_word(&self, offset: usize) -> u64 {
+        crate::simd::run_vectorized(
+            #[inline(always)]
+            || self.find_word(offset),
+        )
+    }
+
+    #[inline(always)]
+    fn find_word(&self, offset: usize) -> u64 {
         let Some(index) = self.nonzero.find_index(offset) else { return 0 };
         let index = self.distinct.count_below(index) - usize::from(!self.distinct.contains(index));
         let upper = self.wide.find_index(index).map(|it| self.halves[self.distinct_count + it]);
@@ -125,7 +162,10 @@ mod tests {
                 if random.random_bool(zero_share) { 0 } else { last_word }
             });
             let compressed = CompressedWords::compress(&words);
-            assert_eq!(compressed.decompress(), words, "mix {mix}");
+            assert_eq!(compressed, CompressedWords::compress_portably(&words), "mix {mix}");
+            let mut restored = [1; CHUNK_WORDS];
+            compressed.decompress(&mut restored);
+            assert_eq!([restored, compressed.decompress_portably()], [words; 2], "mix {mix}");
             assert_eq!(std::array::from_fn(|it| compressed.get_word(it)), words, "mix {mix}");
         }
     }
