@@ -1,10 +1,11 @@
-//! Compresses state pieces and payload responses for the wire. Chunks have their own compact format.
+//! Compresses state pieces, blocks and payload responses for the wire. Chunks have their own compact format.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::io;
 
 use bytes::Bytes;
 use cassowary_state::MAX_PIECE_BYTES;
+use cassowary_types::p2p::MAX_FINALIZED_BLOCKS_RESPONSE_BYTES;
 
 use crate::messages::{HistoryQuery, encode_size_notice};
 
@@ -45,6 +46,18 @@ impl HistoryQuery {
         }
         Ok(zstd::bulk::decompress(&response, self.get_item_length(&response, max_bytes))?.into())
     }
+}
+
+/// `encoding` is an SSZ list of blocks. Most of it is the bits of votes, which are nearly all set.
+pub fn compress_blocks(encoding: &[u8]) -> io::Result<Vec<u8>> {
+    if encoding.len() > MAX_FINALIZED_BLOCKS_RESPONSE_BYTES {
+        return Err(io::Error::other("the blocks exceed MAX_FINALIZED_BLOCKS_RESPONSE_BYTES"));
+    }
+    zstd::bulk::compress(encoding, COMPRESSION_LEVEL)
+}
+
+pub fn decompress_blocks(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    zstd::bulk::decompress(bytes, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES)
 }
 
 /// Most of a state is 8-byte balances whose high bytes are alike, so the bytes are first grouped by

@@ -9,6 +9,8 @@ use crate::backfill::{Item, ItemKind, ItemSet};
 use crate::{BlocksRequest, ChunkRequest, PayloadRequest, PeriodRequest};
 
 pub const MAX_AVAILABILITY_BYTES: usize = 64 * 1024;
+/// A `SpanOffer` with a bit for each of 4,096 pieces fits.
+pub const MAX_SPAN_OFFER_BYTES: usize = 1024;
 /// The contents of a response with blocks or payloads leave this much of its limit, for zstd's overhead.
 pub const RESPONSE_OVERHEAD_BYTES: usize = 8 * 1024;
 /// In an `Availability`. A peer with more ranges announces the newest ones.
@@ -45,6 +47,43 @@ pub enum HistoryQuery {
     PayloadPiece(PayloadPieceRequest),
     /// Answered like the `CheckpointPiece` that has these keys, by any node whose finalized state has them.
     ValidatorKeys(ValidatorKeysRequest),
+    /// Answered with `SpanOffer`. The checkpoint is a span's base, with a zero root until the requester knows it.
+    SpanStatus(CheckpointStatusRequest),
+    /// Answered with a list of blocks, newest first, as one zstd frame.
+    Ancestors(AncestorsRequest),
+    /// Like `CheckpointPiece`, but piece 0 is only the manifest. A joiner serves it before it can verify a signature.
+    BasePiece(CheckpointPieceRequest),
+}
+
+/// Asks for the finalized block `root` and its ancestors, up to the first at or before `base_slot`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct AncestorsRequest {
+    pub root: Root,
+    /// `root` is the last block at or before it.
+    pub last_slot: Slot,
+    pub base_slot: Slot,
+    /// Whether the block `root` must have its signature. Otherwise that may be zero, as those of the others are.
+    pub needs_signature: bool,
+}
+
+/// What a node serves of one span.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct SpanOffer {
+    /// Of the base's state.
+    pub status: Option<CheckpointStatus>,
+    /// The base's pieces that the node has downloaded.
+    pub pieces: Bitmap,
+    /// The start and the end of the slots whose blocks it stores.
+    pub stored_slots: (Slot, Slot),
+    /// The same for the blocks that it has downloaded without signatures.
+    pub unsigned_slots: (Slot, Slot),
+}
+
+impl SpanOffer {
+    pub fn can_answer(&self, request: AncestorsRequest) -> bool {
+        let has_slot = |(start, end)| (start..end).contains(&request.last_slot);
+        has_slot(self.stored_slots) || (has_slot(self.unsigned_slots) && !request.needs_signature)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -75,6 +114,9 @@ impl HistoryQuery {
                 | Payloads(_)
                 | PayloadPiece(_)
                 | ValidatorKeys(_)
+                | SpanStatus(_)
+                | Ancestors(_)
+                | BasePiece(_)
         )
     }
 
@@ -94,6 +136,9 @@ impl HistoryQuery {
             | Self::CheckpointStatus(_)
             | Self::CheckpointPiece(_)
             | Self::ValidatorKeys(_)
+            | Self::SpanStatus(_)
+            | Self::Ancestors(_)
+            | Self::BasePiece(_)
             | Self::Header(_) => None,
         }
     }

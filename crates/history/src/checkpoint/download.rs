@@ -1,34 +1,28 @@
-//! Finds the peers that have a checkpoint and schedules its pieces among them. The validators' keys are
-//! most of a state and equal in all states, so they come from any peer.
+//! Obtains a checkpoint on two routes, of which one at a time downloads a state.
+//!
+//! The direct route suits a checkpoint whose state peers hold in memory, and peers of release 0.5.3. For any other,
+//! it costs a peer a replay for each joiner. On the span's route, joiners pass one base state to each other, and
+//! each replays the rest itself. See `journal/checkpoint-serving.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_state::{Anchor, Registry};
-use cassowary_types::p2p::{PeerId, Refusal, RequestError, RequestId};
+use cassowary_types::p2p::RequestId;
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp};
 
-use super::assembly::{Assembly, HEADER_PIECE};
-use crate::backfill::limits::{MIN_ANNOUNCEMENT_INTERVAL, POLL_RETRY_INTERVAL};
-use crate::backfill::{
-    Action, DownloadOptions, Inventory, Item, ItemDownload, ItemKind, ItemSet, PeerInventory, Piece,
-};
-use crate::download::{Failure, Urgency};
-use crate::messages::{
-    CheckpointPieceRequest, CheckpointStatus, CheckpointStatusRequest, HistoryQuery,
-};
+use super::assembly::Assembly;
+use super::route::{ReplayPolicy, RouteDownload};
+use super::span::Span;
+use crate::backfill::{Action, DownloadOptions};
+use crate::messages::HistoryQuery;
 
 /// The download fails when every peer has refused the checkpoint for this time.
 pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
-/// Each such time without a new piece, one more peer is asked to rebuild the state.
-const REPLAY_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
-/// While a peer offers the state, the node looks for others only after this time without a piece.
-const SEARCH_DELAY: Duration = Duration::from_secs(3);
-/// After this time of refusals, a required download asks all peers to replay from any older state.
-const LONG_REPLAY_DELAY: Duration = POLL_RETRY_INTERVAL;
-/// Above the piece count of the largest state.
-const MAX_PIECE_COUNT: u64 = 4096;
+/// The direct route asks for a replay once the span's has had no piece for this time, and has no source.
+const SPAN_SEARCH_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same if peers claim to be its sources. It exceeds a busy holder's time for the replay of a base.
+const SPAN_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CheckpointError {
@@ -54,49 +48,42 @@ pub enum CheckpointError {
     Cancelled,
 }
 
-/// The caller sends the actions of `pieces` and reports their failures to it.
-pub struct CheckpointDownload {
-    pub pieces: ItemDownload,
-    checkpoint: Checkpoint,
-    assembly: Assembly,
-    /// Each peer's latest answer to a status request.
-    answers: BTreeMap<PeerId, Result<CheckpointStatus, Refusal>>,
-    replaying_peers: BTreeSet<PeerId>,
-    /// The peers that have refused `HistoryQuery::ValidatorKeys`. They have no anchor, or run release 0.5.3.
-    keyless_peers: BTreeSet<PeerId>,
-    last_progress_time: Timestamp,
-    /// Since when every peer that has answered refuses.
-    refusal_time: Option<Timestamp>,
-    result: Option<Result<Anchor, CheckpointError>>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Direct,
+    Span,
 }
 
-fn to_inventory(pieces: ItemSet) -> Inventory {
-    let mut inventory = Inventory::default();
-    inventory[ItemKind::StatePiece] = pieces;
-    inventory
+/// The caller sends the actions of each route, and reports their results to that route.
+pub struct CheckpointDownload {
+    checkpoint: Checkpoint,
+    direct: RouteDownload,
+    /// `None` if the node can run without the state, or if this route has failed.
+    span: Option<RouteDownload>,
+    is_optional: bool,
+    /// The route whose state is arriving. The other one is paused.
+    active_route: Option<Route>,
 }
 
 impl CheckpointDownload {
+    /// `is_optional` says that the node can run without this state. Each route counts its requests from its id.
     pub fn new(
-        checkpoint: Checkpoint,
+        (checkpoint, is_optional): (Checkpoint, bool),
         config: NetworkConfig,
         registry: Option<Arc<Registry>>,
-        (options, first_request_id): (DownloadOptions, RequestId),
+        (options, [direct_id, span_id]): (DownloadOptions, [RequestId; 2]),
         now: Timestamp,
     ) -> Self {
-        let assembly = Assembly::new(checkpoint, config, registry);
-        let mut pieces = ItemDownload::new(options, Urgency::CatchUp, first_request_id);
-        pieces.set_missing(to_inventory(assembly.get_missing_pieces()), &Inventory::default(), now);
+        let create_route = |span, first_request_id| {
+            let assembly = Assembly::new(checkpoint, config.clone(), registry.clone(), span);
+            RouteDownload::new(assembly, (options, first_request_id), now)
+        };
         Self {
-            pieces,
             checkpoint,
-            assembly,
-            answers: BTreeMap::new(),
-            replaying_peers: BTreeSet::new(),
-            keyless_peers: BTreeSet::new(),
-            last_progress_time: now,
-            refusal_time: None,
-            result: None,
+            direct: create_route(None, direct_id),
+            span: (!is_optional).then(|| create_route(Some(Span::new(checkpoint)), span_id)),
+            is_optional,
+            active_route: None,
         }
     }
 
@@ -104,272 +91,99 @@ impl CheckpointDownload {
         self.checkpoint
     }
 
-    pub fn remove_peer(&mut self, peer: PeerId, now: Timestamp) {
-        self.pieces.remove_peer(peer, now);
-        self.answers.remove(&peer);
-        self.replaying_peers.remove(&peer);
-        self.keyless_peers.remove(&peer);
-        self.refusal_time.take_if(|_| self.answers.is_empty());
+    pub fn is_optional(&self) -> bool {
+        self.is_optional
     }
 
-    /// Returns what to send now.
-    pub fn poll_actions(&mut self, now: Timestamp) -> Vec<Action> {
-        // Holders have few connections, so a joiner that has found one leaves the others free.
-        let has_source = self.answers.values().any(Result::is_ok)
-            && now < self.last_progress_time + SEARCH_DELAY;
-        let mut actions = self.pieces.poll_actions(now);
-        actions.retain(|action| !has_source || *action != Action::FindPeers);
+    pub fn get_route(&mut self, route: Route) -> Option<&mut RouteDownload> {
+        match route {
+            Route::Direct => Some(&mut self.direct),
+            Route::Span => self.span.as_mut(),
+        }
+    }
+
+    pub fn iter_routes(&mut self) -> impl Iterator<Item = &mut RouteDownload> {
+        std::iter::once(&mut self.direct).chain(&mut self.span)
+    }
+
+    pub fn get_span(&self) -> Option<&Span> {
+        self.span.as_ref()?.assembly.span.as_ref()
+    }
+
+    pub fn into_span(self) -> Option<Span> {
+        self.span?.assembly.span.filter(|span| span.get_block_count() > 0)
+    }
+
+    /// Returns whether `get_span` has all that other joiners need beside the keys.
+    pub fn is_span_complete(&self) -> bool {
+        self.span.as_ref().is_some_and(|span| span.assembly.list_scarce_pieces().is_empty())
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        let routes = std::iter::once(&self.direct).chain(&self.span);
+        routes.filter_map(|route| route.pieces.get_deadline()).min()
+    }
+
+    fn select_replay_policy(&self, now: Timestamp) -> ReplayPolicy {
+        let is_promising = |span: &RouteDownload| {
+            let timeout = if span.has_source() { SPAN_STALL_TIMEOUT } else { SPAN_SEARCH_TIMEOUT };
+            span.get_stall_time(now) < timeout
+        };
+        match self.span.as_ref().is_some_and(is_promising) {
+            true => ReplayPolicy::Never,
+            false if self.is_optional => ReplayPolicy::FromNearSnapshot,
+            false => ReplayPolicy::FromAnyState,
+        }
+    }
+
+    fn update_active_route(&mut self, now: Timestamp) {
+        let routes = self.active_route.into_iter().chain([Route::Direct, Route::Span]);
+        self.active_route =
+            routes.into_iter().find(|it| self.get_route(*it).is_some_and(|it| it.is_active(now)));
+        for route in [Route::Direct, Route::Span] {
+            let is_paused = self.active_route.is_some_and(|active| active != route);
+            self.get_route(route).into_iter().for_each(|it| it.set_paused(is_paused, now));
+        }
+    }
+
+    /// Returns what to send now, with the query of each `Action::Poll` and `Action::Request`.
+    pub fn poll_actions(&mut self, now: Timestamp) -> Vec<(Route, Action, Option<HistoryQuery>)> {
+        self.update_active_route(now);
+        let policies = [
+            (Route::Direct, self.select_replay_policy(now)),
+            (Route::Span, ReplayPolicy::FromNearSnapshot),
+        ];
+        let mut actions = Vec::new();
+        for (route, policy) in policies {
+            let Some(download) = self.get_route(route) else { continue };
+            for action in download.poll_actions(now) {
+                let query = match action {
+                    Action::Poll { peer } => Some(download.build_status_query(peer, policy, now)),
+                    Action::Request { peer, piece, .. } => {
+                        Some(download.build_piece_query(peer, piece.item))
+                    }
+                    _ => None,
+                };
+                actions.push((route, action, query));
+            }
+        }
         actions
     }
 
-    /// Returns the query for an `Action::Poll`. A replay costs its server seconds of CPU time, so
-    /// few peers are asked for one. `is_optional` says that the node can run without this state.
-    pub fn build_status_query(
-        &mut self,
-        peer: PeerId,
-        is_optional: bool,
-        now: Timestamp,
-    ) -> HistoryQuery {
-        let stall_time = now.saturating_sub(self.last_progress_time);
-        let is_any_ready =
-            self.answers.values().any(|answer| *answer == Ok(CheckpointStatus::Ready));
-        let allowed_count = stall_time.div_duration_f64(REPLAY_REQUEST_INTERVAL) as usize
-            + usize::from(!is_any_ready);
-        if self.answers.get(&peer) == Some(&Ok(CheckpointStatus::NeedsReplay))
-            && self.replaying_peers.len() < allowed_count
-        {
-            self.replaying_peers.insert(peer);
-        }
-        let start_replay = self.replaying_peers.contains(&peer)
-            || !is_optional
-                && self.refusal_time.is_some_and(|time| now >= time + LONG_REPLAY_DELAY);
-        let is_key_piece = |index| self.assembly.find_keys_request(index).is_some();
-        let needs_state = self.keyless_peers.contains(&peer)
-            || !self.assembly.get_missing_pieces().iter().all(is_key_piece);
-        let (checkpoint, start_replay) = (self.checkpoint, start_replay && needs_state);
-        HistoryQuery::CheckpointStatus(CheckpointStatusRequest { checkpoint, start_replay })
-    }
-
-    /// A request for keys does not keep the state in the peer's cache, so it can rebuild another joiner's.
-    pub fn build_piece_query(&self, peer: PeerId, item: Item) -> HistoryQuery {
-        let (checkpoint, index) = (self.checkpoint, item.index as u32);
-        match self.assembly.find_keys_request(item.index) {
-            Some(keys) if !self.keyless_peers.contains(&peer) => HistoryQuery::ValidatorKeys(keys),
-            _ => HistoryQuery::CheckpointPiece(CheckpointPieceRequest { checkpoint, index }),
-        }
-    }
-
-    /// Ends a `HistoryQuery::ValidatorKeys` without a response. A refusal breaks no claim.
-    pub fn handle_keys_error(
-        &mut self,
-        id: RequestId,
-        peer: PeerId,
-        error: RequestError,
-        now: Timestamp,
-    ) {
-        let is_refused = Failure::from(error) == Failure::Unavailable;
-        self.pieces.handle_failure(
-            id,
-            if is_refused { Failure::Obsolete } else { error.into() },
-            now,
-        );
-        if is_refused && self.keyless_peers.insert(peer) {
-            self.update_peer_inventory(peer, now);
-        }
-    }
-
-    fn update_peer_inventory(&mut self, peer: PeerId, now: Timestamp) {
-        let pieces = match self.answers.get(&peer) {
-            Some(Ok(CheckpointStatus::Ready)) => (0..MAX_PIECE_COUNT).collect(),
-            // A peer on another chain can have other keys.
-            None | Some(Err(Refusal::InvalidRequest)) => ItemSet::default(),
-            Some(_) if self.keyless_peers.contains(&peer) => ItemSet::default(),
-            Some(_) => (self.assembly.get_missing_pieces().iter())
-                .filter(|index| self.assembly.find_keys_request(*index).is_some())
-                .collect(),
-        };
-        self.pieces.set_peer_inventory(
-            peer,
-            PeerInventory { items: to_inventory(pieces), ..PeerInventory::default() },
-            now,
-        );
-    }
-
-    /// Ends an `Action::Poll` of a connected peer.
-    pub fn handle_status(
-        &mut self,
-        peer: PeerId,
-        result: Result<CheckpointStatus, RequestError>,
-        now: Timestamp,
-    ) {
-        let answer = match result {
-            Ok(status) => Ok(status),
-            Err(RequestError::Refused(refusal)) => Err(refusal),
-            Err(_) => return self.pieces.finish_poll(peer, now + POLL_RETRY_INTERVAL),
-        };
-        let previous_answer = self.answers.insert(peer, answer);
-        self.update_peer_inventory(peer, now);
-        let interval = match answer {
-            // The next request may start the replay.
-            Ok(CheckpointStatus::NeedsReplay) if previous_answer.is_none() => Duration::ZERO,
-            Ok(CheckpointStatus::NeedsReplay) => MIN_ANNOUNCEMENT_INTERVAL,
-            // A peer that has just started may still be loading its anchor.
-            Err(_) if previous_answer.is_none() => MIN_ANNOUNCEMENT_INTERVAL,
-            // A peer that refuses may be joining from an earlier checkpoint, and then soon serves it.
-            _ => POLL_RETRY_INTERVAL,
-        };
-        self.pieces.finish_poll(peer, now + interval);
-
-        let is_refusal = |answer: &Result<_, Refusal>| answer.is_err_and(|r| r != Refusal::Busy);
-        let is_refused = self.answers.values().all(is_refusal);
-        self.refusal_time = is_refused.then(|| self.refusal_time.unwrap_or(now));
-        if self.refusal_time.is_some_and(|time| now >= time + REFUSAL_TIMEOUT) {
-            let (checkpoint, peer_count) = (self.checkpoint, self.answers.len());
-            let is_majority = |refusal| {
-                2 * self.answers.values().filter(|it| **it == Err(refusal)).count() > peer_count
-            };
-            self.result = Some(Err(if is_majority(Refusal::Expired) {
-                CheckpointError::Expired { checkpoint, peer_count }
-            } else if is_majority(Refusal::InvalidRequest) {
-                CheckpointError::Conflicting { checkpoint, peer_count }
-            } else {
-                CheckpointError::Unknown { checkpoint, peer_count }
-            }));
-        }
-    }
-
-    /// Verifies a piece and ends its request. The error names the peer to ban and the reason. That
-    /// can be the sender of an earlier piece.
-    pub fn handle_piece(
-        &mut self,
-        id: RequestId,
-        peer: PeerId,
-        bytes: &[u8],
-        now: Timestamp,
-    ) -> Result<(), (PeerId, String)> {
-        let Some(&Piece { item, .. }) =
-            self.pieces.tracker.handle_response(id, [bytes.len(); 2], now)
-        else {
-            return Ok(());
-        };
-        if let Err(reason) = self.assembly.add_piece(peer, item.index, bytes) {
-            self.pieces.handle_failure(id, Failure::Invalid, now);
-            return Err((peer, reason));
-        }
-        self.pieces.handle_verified(id, true, now);
-        (self.last_progress_time, self.refusal_time) = (now, None);
-        let outcome = self.assembly.try_finish();
-        self.pieces.set_missing(
-            to_inventory(self.assembly.get_missing_pieces()),
-            &Inventory::default(),
-            now,
-        );
-        if item.index == HEADER_PIECE {
-            let peers = Vec::from_iter(self.answers.keys().copied());
-            peers.into_iter().for_each(|peer| self.update_peer_inventory(peer, now));
-        }
-        self.result = outcome?;
-        Ok(())
-    }
-
-    /// Returns the verified anchor or the failure, once.
-    pub fn take_result(&mut self) -> Option<Result<Anchor, CheckpointError>> {
-        self.result.take()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cassowary_state::ChainBuilder;
-    use cassowary_types::Root;
-
-    use super::*;
-    use crate::backfill::DownloadOrder;
-    use crate::backfill::limits::MAX_CHECKPOINT_SEARCH_INTERVAL;
-    use crate::checkpoint::{encode_checkpoint_piece, encode_validator_keys};
-
-    /// How a peer answers `HistoryQuery::ValidatorKeys`.
-    type KeysResult = Result<(), Refusal>;
-
-    /// Downloads a state of 20,000 validators from peers with these answers. Returns the pieces that each has
-    /// sent for the checkpoint, and as keys.
-    fn count_sent_pieces(
-        peers: &[(Result<CheckpointStatus, Refusal>, KeysResult)],
-    ) -> Vec<[usize; 2]> {
-        let builder = ChainBuilder::new(1, 20_000);
-        let (anchor, config) = (builder.get_anchor(), builder.get_config().clone());
-        let (options, mut now) = ((DownloadOptions::default(), RequestId(0)), Timestamp::ZERO);
-        let mut download = CheckpointDownload::new(anchor.checkpoint, config, None, options, now);
-        for index in 0..peers.len() as u8 {
-            download.pieces.add_peer(PeerId(Root::repeat_byte(index)), now);
-        }
-        let mut counts = vec![[0; 2]; peers.len()];
-        while download.take_result().map(Result::unwrap).is_none() {
-            now += Duration::from_millis(100);
-            assert!(now < Duration::from_secs(2), "the download has waited for a backoff");
-            for action in download.poll_actions(now) {
-                match action {
-                    Action::Poll { peer } => {
-                        let answer = peers[usize::from(peer.0[0])].0;
-                        download.handle_status(peer, answer.map_err(Into::into), now);
-                    }
-                    Action::Request { id, peer, piece, .. } => {
-                        let index = usize::from(peer.0[0]);
-                        let (bytes, kind) =
-                            match (download.build_piece_query(peer, piece.item), peers[index]) {
-                                (
-                                    HistoryQuery::CheckpointPiece(it),
-                                    (Ok(CheckpointStatus::Ready), _),
-                                ) => (encode_checkpoint_piece(anchor, it.index), 0),
-                                (HistoryQuery::ValidatorKeys(it), (_, Ok(()))) => {
-                                    (encode_validator_keys(anchor.state.get_registry(), it), 1)
-                                }
-                                (HistoryQuery::ValidatorKeys(_), (_, Err(refusal))) => {
-                                    download.handle_keys_error(id, peer, refusal.into(), now);
-                                    continue;
-                                }
-                                (query, _) => panic!("peer {index} has not claimed {query:?}"),
-                            };
-                        download.handle_piece(id, peer, &bytes.unwrap(), now).unwrap();
-                        counts[index][kind] += 1;
-                    }
-                    Action::ReportBrokenClaim { peer } => panic!("{peer} has broken no claim"),
-                    _ => {}
-                }
+    /// Returns the verified anchor or the failure, once. Only the direct route's failure ends the download.
+    pub fn take_result(&mut self, now: Timestamp) -> Option<Result<Anchor, CheckpointError>> {
+        match self.span.as_mut().and_then(RouteDownload::take_result) {
+            Some(Ok(anchor)) => return Some(Ok(anchor)),
+            Some(Err(error)) => {
+                tracing::warn!(%error, "cannot rebuild the checkpoint from its span");
+                self.span = None;
             }
+            None => {}
         }
-        counts
-    }
-
-    #[test]
-    fn keys_come_from_peers_without_the_checkpoint_unless_they_refuse_or_are_on_another_chain() {
-        let (holder, follower) = (Ok(CheckpointStatus::Ready), Err(Refusal::Unavailable));
-        let [joiner, other_chain] = [Refusal::Unavailable, Refusal::InvalidRequest];
-        let counts = count_sent_pieces(&[
-            (Err(other_chain), Ok(())),
-            (follower, Ok(())),
-            (holder, Err(Refusal::Busy)),
-        ]);
-        assert_eq!(counts[..2], [[0, 0], [0, 3]]);
-        let (state_piece_count, legacy) = (counts[2][0], Err(Refusal::InvalidRequest));
-        let counts =
-            count_sent_pieces(&[(follower, Err(joiner)), (follower, legacy), (holder, legacy)]);
-        assert_eq!(counts, [[0, 0], [0, 0], [state_piece_count + 3, 0]]);
-    }
-
-    #[test]
-    fn search_for_a_checkpoint_source_stays_frequent() {
-        let config = ChainBuilder::new(1, 64).get_config().clone();
-        let options =
-            DownloadOptions { order: DownloadOrder::default(), seed: 1, download_mbit_s: None };
-        let checkpoint = config.get_genesis_checkpoint();
-        let mut now = Timestamp::ZERO;
-        let mut download =
-            CheckpointDownload::new(checkpoint, config, None, (options, RequestId(0)), now);
-        for _ in 0..100 {
-            let actions = download.poll_actions(now);
-            assert!(actions.iter().any(|action| matches!(action, Action::FindPeers)), "at {now:?}");
-            now += MAX_CHECKPOINT_SEARCH_INTERVAL;
-        }
+        // Joiners that serve the span refuse the checkpoint itself.
+        let is_span_arriving = self.span.as_ref().is_some_and(|span| {
+            span.assembly.has_begun() && span.get_stall_time(now) < REFUSAL_TIMEOUT
+        });
+        self.direct.take_result().filter(|result| result.is_ok() || !is_span_arriving)
     }
 }

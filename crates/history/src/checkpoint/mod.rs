@@ -3,7 +3,11 @@
 mod assembly;
 mod cache;
 mod download;
+mod route;
+mod span;
 
-pub use assembly::{encode_checkpoint_piece, encode_validator_keys};
+pub use assembly::{Rebuild, encode_base_piece, encode_checkpoint_piece, encode_validator_keys};
 pub use cache::CheckpointCache;
-pub use download::{CheckpointDownload, CheckpointError, REFUSAL_TIMEOUT};
+pub use download::{CheckpointDownload, CheckpointError, REFUSAL_TIMEOUT, Route};
+pub use route::RouteDownload;
+pub use span::{SPAN_EPOCHS, Span, encode_ancestors};

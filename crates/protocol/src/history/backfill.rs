@@ -106,6 +106,14 @@ impl Backfill {
         (self.progress.is_complete, self.progress.are_blocks_complete) = (false, false);
     }
 
+    /// Lets other joiners find this node before it has an anchor.
+    pub fn advertise_span(&mut self, outbox: &mut Outbox) {
+        if self.advertised == AdvertisedHistory::Recent {
+            self.advertised = AdvertisedHistory::Partial;
+            outbox.send_command(NetworkCommand::AdvertiseHistory(self.advertised));
+        }
+    }
+
     pub fn start_link(&mut self, link: LinkDownload, anchor: HistoryAnchor, now: Timestamp) {
         (self.link, self.anchor) = (Some(link), Some(Arc::new(anchor)));
         (self.coverage_version, self.next_refresh_time) = (None, now);

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cassowary_history::checkpoint::{encode_checkpoint_piece, encode_validator_keys};
-use cassowary_history::messages::{HistoryQuery, RESPONSE_OVERHEAD_BYTES, ValidatorKeysRequest};
+use cassowary_history::checkpoint::{CheckpointError, Rebuild, encode_base_piece, encode_checkpoint_piece, encode_validator_keys};
+use cassowary_history::messages::{AncestorsRequest, HistoryQuery, RESPONSE_OVERHEAD_BYTES, ValidatorKeysRequest};
 use cassowary_history::{HistoryAnchor, VerifiedRecords, VerifyError};
-use cassowary_state::{Anchor, Registry};
+use cassowary_state::{Anchor, BeaconState, Registry};
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryReader, HistoryStore, SnapshotStore, StorageError,
 };
@@ -38,7 +38,7 @@ pub struct JobContext {
     store: Mutex<HistoryStore>,
     pub(crate) reader: HistoryReader,
     pub(super) snapshots: SnapshotStore,
-    chain: ChainStore,
+    pub(super) chain: ChainStore,
     /// The root of a distant checkpoint, and the records that link the stored history to it.
     pub(super) link: Mutex<Option<(Root, Box<VerifiedRecords>)>>,
 }
@@ -49,6 +49,9 @@ pub struct JobResult(pub(super) Outcome);
 pub(super) enum Read {
     Item { query: HistoryQuery, max_bytes: usize },
     CheckpointPiece { anchor: Anchor, index: u32 },
+    BasePiece { anchor: Anchor, index: u32 },
+    RelayedPiece(Bytes),
+    Ancestors { request: AncestorsRequest, unsigned_blocks: Vec<Arc<SignedBeaconBlock>> },
     ValidatorKeys { registry: Arc<Registry>, request: ValidatorKeysRequest },
     FinalizedBlocks { start_slot: Slot, max_count: u64 },
     Header { root: Root },
@@ -59,6 +62,7 @@ pub(super) enum Task {
     Write { items: Vec<(RequestId, VerifiedItem)>, finalized: Option<Anchor> },
     Read { id: InboundId, read: Read },
     Replay { checkpoint: Checkpoint, base: ReplayBase },
+    Rebuild(Box<Rebuild>),
     WriteSnapshot { checkpoint: Checkpoint, base: ReplayBase },
     AdvanceSnapshot { epoch: Epoch, finalized: Anchor },
     Scrub { start_slot: Slot },
@@ -85,6 +89,7 @@ pub(super) enum Outcome {
         result: Result<Bytes, Refusal>,
     },
     Replayed(ReplayResult),
+    Rebuilt { checkpoint: Checkpoint, state: Box<Result<BeaconState, CheckpointError>> },
     SnapshotWritten(Result<(), StorageError>),
     MissingSnapshot {
         missing: Option<MissingSnapshot>,
@@ -109,6 +114,10 @@ impl Job {
             Task::Replay { checkpoint, base } => {
                 Outcome::Replayed(context.replay_for_peer(checkpoint, base))
             }
+            Task::Rebuild(rebuild) => Outcome::Rebuilt {
+                checkpoint: rebuild.get_checkpoint(),
+                state: Box::new(rebuild.run(&context.config)),
+            },
             Task::AdvanceSnapshot { epoch, finalized } => {
                 Outcome::Replayed(context.advance_snapshot(epoch, &finalized))
             }
@@ -254,6 +263,14 @@ impl JobContext {
             }
             Read::CheckpointPiece { anchor, index } => {
                 encode_checkpoint_piece(&anchor, index).map(Bytes::from).ok_or(Refusal::Unavailable)
+            }
+            Read::BasePiece { anchor, index } => {
+                encode_base_piece(&anchor, index).map(Bytes::from).ok_or(Refusal::Unavailable)
+            }
+            Read::RelayedPiece(response) => Ok(response),
+            Read::Ancestors { request, unsigned_blocks } => {
+                let response = self.read_ancestors(request, unsigned_blocks);
+                response.map(Bytes::from).ok_or(Refusal::Unavailable)
             }
             Read::ValidatorKeys { registry, request } => encode_validator_keys(&registry, request)
                 .map(Bytes::from)

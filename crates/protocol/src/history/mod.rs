@@ -6,6 +6,7 @@
 
 mod assemblies;
 mod backfill;
+mod checkpoints;
 mod coverage;
 mod disk_forecast;
 mod fetcher;
@@ -23,6 +24,7 @@ mod root_queue;
 mod scrubber;
 mod server;
 mod shares;
+mod spans;
 mod states;
 mod transfer;
 
@@ -32,18 +34,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cassowary_history::HistoryAnchor;
 use cassowary_history::VerifyError;
-use cassowary_history::backfill::Action;
-use cassowary_history::backfill::limits::REQUEST_TIMEOUT;
 pub use cassowary_history::backfill::{DownloadOptions, DownloadOrder};
-use cassowary_history::checkpoint::CheckpointDownload;
+use cassowary_history::checkpoint::{CheckpointDownload, Span};
 pub use cassowary_history::checkpoint::CheckpointError;
 use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES};
-use cassowary_history::messages::{CheckpointStatus, HistoryQuery};
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_BLOCK_BYTES;
-use cassowary_types::p2p::{NetworkEvent, PeerId, Refusal, RequestError, RequestId, Service};
-use cassowary_types::{Checkpoint, Decode, Slot, Timestamp};
+use cassowary_types::p2p::{NetworkEvent, PeerId, Refusal, RequestError, RequestId};
+use cassowary_types::{Checkpoint, Slot, Timestamp};
 pub use root_queue::RootRequest;
 
 pub use self::assemblies::FetchTarget;
@@ -60,7 +59,7 @@ use self::jobs::{Outcome, Task};
 use self::link::LinkDownload;
 use self::older_states::{MissingSnapshot, SnapshotPlanner};
 pub use self::outbox::Output;
-use self::outbox::{Outbox, POLL_TIMEOUT, Purpose};
+use self::outbox::{Outbox, Purpose};
 pub use self::progress::HistoryProgress;
 use self::reads::Reads;
 pub use self::reads::{ReadData, ReadId, ReadItem, ReadKind, ReadOutcome, limits as read_limits};
@@ -83,8 +82,8 @@ pub struct HistoryService {
     holders: Holders,
     outbox: Outbox,
     download: Option<CheckpointDownload>,
-    /// Whether `download` is for a snapshot, and not for the caller.
-    is_snapshot_download: bool,
+    /// The span of the node's own join, and until when it is served.
+    retained_span: Option<(Span, Timestamp)>,
     /// Whether a job looks for a missing snapshot, or writes one.
     is_writing_snapshot: bool,
     snapshot_planner: SnapshotPlanner,
@@ -115,26 +114,11 @@ impl HistoryService {
             holders: Holders::default(),
             outbox,
             download: None,
-            is_snapshot_download: false,
+            retained_span: None,
             is_writing_snapshot: false,
             snapshot_planner: SnapshotPlanner::default(),
             deadline: None,
         }
-    }
-
-    /// Starts to download `checkpoint` in place of any earlier one. `Output::Checkpoint` ends it.
-    pub fn download_checkpoint(
-        &mut self,
-        checkpoint: Checkpoint,
-        registry: Option<Arc<Registry>>,
-        now: Timestamp,
-    ) {
-        let config = self.context.config.clone();
-        let options = (self.options, self.outbox.allocate_request_ids());
-        let mut download = CheckpointDownload::new(checkpoint, config, registry, options, now);
-        self.peers.iter().for_each(|peer| download.pieces.add_peer(*peer, now));
-        self.outbox.cancel_checkpoint_requests();
-        (self.download, self.is_snapshot_download) = (Some(download), false);
     }
 
     /// Fetches what links the stored history to the trusted `anchor`, before the node adopts that.
@@ -182,7 +166,7 @@ impl HistoryService {
     }
 
     fn is_downloading_anchor(&self) -> bool {
-        self.download.is_some() && !self.is_snapshot_download
+        self.download.as_ref().is_some_and(|download| !download.is_optional())
     }
 
     fn plan_older_snapshot(&mut self) {
@@ -205,8 +189,7 @@ impl HistoryService {
             Some((checkpoint, Some(base))) => self.write_snapshot(checkpoint, base),
             Some((checkpoint, None)) => {
                 if self.download.as_ref().is_none_or(|it| it.get_checkpoint() != checkpoint) {
-                    self.download_checkpoint(checkpoint, Some(registry), now);
-                    self.is_snapshot_download = true;
+                    self.start_download((checkpoint, true), Some(registry), now);
                 }
             }
             None => {
@@ -246,7 +229,7 @@ impl HistoryService {
                 self.peers.insert(peer);
                 self.reads.invalidate_candidates();
                 self.backfill.items.add_peer(peer, now);
-                self.download.iter_mut().for_each(|download| download.pieces.add_peer(peer, now));
+                self.iter_routes().for_each(|route| route.pieces.add_peer(peer, now));
             }
             NetworkEvent::PeerDisconnected(peer) => self.remove_peer(peer, now),
             NetworkEvent::PeerShare { peer, record, is_listening } => {
@@ -262,7 +245,10 @@ impl HistoryService {
             }
             NetworkEvent::Request { id, peer, service, body, account } => {
                 let request = server::InboundRequest { id, peer, service, body, account };
-                self.server.handle_request(request, &mut self.outbox, now);
+                let span = self.download.as_ref().and_then(CheckpointDownload::get_span);
+                let span = span.or(self.retained_span.as_ref().map(|(span, _)| span));
+                let build_offer = |epoch, status| self.context.build_span_offer(epoch, status, span);
+                self.server.handle_request(request, (span, &build_offer), &mut self.outbox, now);
             }
             NetworkEvent::ResponseFinished { id, is_delivered } => {
                 self.server.uploads.finish(id, is_delivered, now)
@@ -281,15 +267,13 @@ impl HistoryService {
                 self.server.uploads.handle_link_load(load);
                 self.fetcher.tracker.handle_link_load(load, now);
                 self.backfill.items.tracker.handle_link_load(load, now);
-                self.download
-                    .iter_mut()
-                    .for_each(|it| it.pieces.tracker.handle_link_load(load, now));
+                self.iter_routes().for_each(|it| it.pieces.tracker.handle_link_load(load, now));
             }
             NetworkEvent::ResponseProgress { id, received_bytes } => {
                 self.fetcher.tracker.handle_progress(id, received_bytes, now);
                 self.backfill.items.tracker.handle_progress(id, received_bytes, now);
-                if let Some(download) = &mut self.download {
-                    download.pieces.tracker.handle_progress(id, received_bytes, now);
+                for route in self.iter_routes() {
+                    route.pieces.tracker.handle_progress(id, received_bytes, now);
                 }
             }
             NetworkEvent::Gossip { .. } | NetworkEvent::SignedRules(_) => {}
@@ -304,9 +288,8 @@ impl HistoryService {
         result: Result<Bytes, RequestError>,
         now: Timestamp,
     ) -> Result<(), (PeerId, String)> {
-        let describe = |error| (peer, format!("the response does not decode: {error:?}"));
-        match (purpose, &mut self.download) {
-            (Purpose::Availability { is_legacy }, _) if self.peers.contains(&peer) => {
+        match purpose {
+            Purpose::Availability { is_legacy } if self.peers.contains(&peer) => {
                 (self.backfill.handle_announcement(
                     (peer, is_legacy),
                     result,
@@ -315,36 +298,21 @@ impl HistoryService {
                 ))
                 .map_err(|error| (peer, error.to_string()))?;
             }
-            (Purpose::Piece(request), _) if request.is_read => {
+            Purpose::Piece(request) if request.is_read => {
                 self.fetcher.handle_response(request, result, &mut self.outbox, now);
             }
-            (Purpose::Piece(request), _) => {
+            Purpose::Piece(request) => {
                 self.backfill.handle_response(request, result, &mut self.outbox, now);
             }
-            (Purpose::Header(root), _) => {
+            Purpose::Header(root) => {
                 if let Some(slot) = self.header_lookups.handle_response(root, peer, result.ok()) {
                     self.backfill.prioritize_slot(slot);
                 }
             }
-            (Purpose::CheckpointStatus, Some(download)) if self.peers.contains(&peer) => {
-                let status = match result {
-                    Ok(bytes) => Ok(CheckpointStatus::from_ssz_bytes(&bytes).map_err(describe)?),
-                    Err(error) => Err(error),
-                };
-                tracing::debug!(%peer, ?status, "received a checkpoint status");
-                download.handle_status(peer, status, now);
+            Purpose::Checkpoint(route, query) => {
+                self.handle_checkpoint_response((id, peer), (route, query), result, now)?;
             }
-            (Purpose::CheckpointPiece { is_keys_query }, Some(download)) => match result {
-                Ok(bytes) => download.handle_piece(id, peer, &bytes, now)?,
-                Err(error) if is_keys_query => download.handle_keys_error(id, peer, error, now),
-                Err(error) => download.pieces.handle_failure(id, error.into(), now),
-            },
-            (
-                Purpose::Availability { .. }
-                | Purpose::CheckpointStatus
-                | Purpose::CheckpointPiece { .. },
-                _,
-            ) => {}
+            Purpose::Availability { .. } => {}
         }
         Ok(())
     }
@@ -390,6 +358,7 @@ impl HistoryService {
             Outcome::Written(result) => self.backfill.handle_written(result?, now),
             Outcome::Read { id, result } => self.server.send(id, result, &mut self.outbox),
             Outcome::Replayed(result) => self.server.states.handle_replayed(result, now),
+            Outcome::Rebuilt { checkpoint, state } => self.handle_rebuilt(checkpoint, *state, now),
             Outcome::Scrubbed { next_slot } => self.scrubber.finish_step(next_slot),
             Outcome::ShareUpdated(result) => {
                 let received_bytes = self.backfill.get_progress().downloaded_bytes;
@@ -424,9 +393,9 @@ impl HistoryService {
         );
         self.scrubber.poll(&self.context.reader, &mut self.outbox);
         self.server.poll(self.backfill.get_announcement(), &mut self.outbox, now);
-        let download_deadline = self.download.as_ref().and_then(|it| it.pieces.get_deadline());
         let deadlines = [
-            download_deadline,
+            self.download.as_ref().and_then(CheckpointDownload::get_deadline),
+            self.retained_span.as_ref().map(|(_, end_time)| *end_time),
             self.fetcher.get_deadline(),
             self.backfill.get_deadline(),
             self.server.get_deadline(),
@@ -435,50 +404,6 @@ impl HistoryService {
         ];
         self.deadline = deadlines.into_iter().flatten().min();
         self.outbox.take_outputs()
-    }
-
-    fn poll_checkpoint_download(&mut self, now: Timestamp) {
-        let Some(download) = &mut self.download else { return };
-        if let Some(result) = download.take_result() {
-            for peer in download.pieces.tracker.iter_proven_peers() {
-                self.backfill.items.tracker.mark_proven(peer);
-            }
-            self.outbox.cancel_checkpoint_requests();
-            self.download = None;
-            match result {
-                Ok(anchor) if self.is_snapshot_download => {
-                    self.write_snapshot(anchor.checkpoint, ReplayBase::Cached(anchor))
-                }
-                Ok(anchor) => {
-                    tracing::info!(checkpoint = %anchor.checkpoint, "downloaded the checkpoint");
-                    self.server.states.set_finalized(anchor.clone());
-                    self.download_link(anchor, now);
-                }
-                Err(_) if self.is_snapshot_download => self.snapshot_planner.record_refusal(),
-                Err(error) => self.outbox.push(Output::Checkpoint(Err(error))),
-            }
-            return;
-        }
-        for action in download.poll_actions(now) {
-            match action {
-                Action::Poll { peer } => {
-                    let query = download.build_status_query(peer, self.is_snapshot_download, now);
-                    self.outbox.send_query(peer, query, 1, POLL_TIMEOUT, Purpose::CheckpointStatus);
-                }
-                Action::Request { id, peer, piece, max_bytes, .. } => {
-                    let (route, query) = (
-                        (id, peer, Service::Checkpoint),
-                        download.build_piece_query(peer, piece.item),
-                    );
-                    let is_keys_query = matches!(query, HistoryQuery::ValidatorKeys(_));
-                    let purpose = Purpose::CheckpointPiece { is_keys_query };
-                    self.outbox.send_request(route, query, max_bytes, REQUEST_TIMEOUT, purpose);
-                }
-                // A snapshot is not worth a change of the peer table.
-                Action::FindPeers if self.is_snapshot_download => {}
-                action => self.outbox.send_peer_action(action),
-            }
-        }
     }
 
     fn ban_peer(&mut self, peer: PeerId, reason: String, now: Timestamp) {
@@ -494,6 +419,6 @@ impl HistoryService {
         self.backfill.remove_peer(peer, now);
         self.header_lookups.remove_peer(peer);
         self.server.remove_peer(peer);
-        self.download.iter_mut().for_each(|download| download.remove_peer(peer, now));
+        self.iter_routes().for_each(|route| route.remove_peer(peer, now));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_history::backfill::Action;
-use cassowary_history::checkpoint::CheckpointError;
+use cassowary_history::checkpoint::{CheckpointError, Route};
 use cassowary_history::messages::{HistoryQuery, HistoryRequest};
 use cassowary_state::Anchor;
 use cassowary_types::p2p::{
@@ -13,6 +13,7 @@ use cassowary_types::p2p::{
 };
 use cassowary_types::{Encode, Root};
 
+use super::checkpoints::CheckpointQuery;
 use super::jobs::{Job, Task};
 use super::transfer::PieceRequest;
 
@@ -31,8 +32,7 @@ pub enum Output {
 pub(super) enum Purpose {
     Availability { is_legacy: bool },
     Piece(PieceRequest),
-    CheckpointStatus,
-    CheckpointPiece { is_keys_query: bool },
+    Checkpoint(Route, CheckpointQuery),
     Header(Root),
 }
 
@@ -109,7 +109,7 @@ impl Outbox {
 
     pub fn cancel_checkpoint_requests(&mut self) {
         let is_for_checkpoint = |_: &_, purpose: &mut _| {
-            matches!(purpose, Purpose::CheckpointStatus | Purpose::CheckpointPiece { .. })
+            matches!(purpose, Purpose::Checkpoint(..))
         };
         let ids = self.purposes.extract_if(.., is_for_checkpoint).map(|(id, _)| id);
         self.outputs.extend(ids.map(|id| Output::Command(NetworkCommand::CancelRequest(id))));

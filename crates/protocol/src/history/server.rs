@@ -9,8 +9,9 @@ use cassowary_history::announcement::{Announcement, RangeSet};
 use cassowary_history::backfill::{
     Announcer, ItemKind, JoinerProtection, UploadClass, UploadQueue, UploadRequest,
 };
+use cassowary_history::checkpoint::Span;
 use cassowary_history::download::MAX_PIECE_RESPONSE_BYTES;
-use cassowary_history::messages::{HistoryQuery, HistoryRequest};
+use cassowary_history::messages::{CheckpointStatus, HistoryQuery, HistoryRequest, SpanOffer};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -18,7 +19,7 @@ use cassowary_types::p2p::{
     FinalizedBlocksRequest, InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, NetworkCommand, PeerId,
     Refusal, Service, TransferAccount,
 };
-use cassowary_types::{BeaconBlockHeader, Decode, Encode, Timestamp};
+use cassowary_types::{BeaconBlockHeader, Decode, Encode, Epoch, Timestamp};
 
 use super::jobs::{Read, Task};
 use super::outbox::Outbox;
@@ -34,6 +35,9 @@ pub(super) struct InboundRequest {
     pub body: Bytes,
     pub account: TransferAccount,
 }
+
+/// The span of the node's own join, and the source of a `SpanOffer` with a base's epoch and status.
+type Spans<'a> = (Option<&'a Span>, &'a dyn Fn(Epoch, Option<CheckpointStatus>) -> SpanOffer);
 
 pub(super) struct Server {
     pub uploads: UploadQueue<Read>,
@@ -78,9 +82,9 @@ impl Server {
         self.sent_announcements.remove(&peer);
     }
 
-    pub fn handle_request(&mut self, request: InboundRequest, outbox: &mut Outbox, now: Timestamp) {
+    pub fn handle_request(&mut self, request: InboundRequest, spans: Spans, outbox: &mut Outbox, now: Timestamp) {
         let InboundRequest { id, peer, account, .. } = request;
-        match self.choose_answer(&request, now) {
+        match self.choose_answer(&request, spans, now) {
             Ok(Answer::Immediate(response)) => outbox.respond(id, Ok(response)),
             Ok(Answer::Announcement { waits_for_change }) => {
                 self.announcer.push(id, peer, waits_for_change, now);
@@ -100,6 +104,7 @@ impl Server {
     fn choose_answer(
         &mut self,
         request: &InboundRequest,
+        (span, build_offer): Spans,
         now: Timestamp,
     ) -> Result<Answer, Refusal> {
         if request.service == Service::FinalizedBlocks {
@@ -128,6 +133,28 @@ impl Server {
                 let anchor = self.states.get_anchor(request.checkpoint, now);
                 let anchor = anchor.ok_or(Refusal::Unavailable)?;
                 let read = Read::CheckpointPiece { anchor, index: request.index };
+                Answer::Queued(UploadClass::Joining, MAX_PIECE_BYTES, read)
+            }
+            HistoryQuery::SpanStatus(status_request) => {
+                let status = self.states.get_base_status(status_request, now);
+                if status.is_some() {
+                    self.protect_joiner(request.peer, now);
+                }
+                let offer = build_offer(status_request.checkpoint.epoch, status);
+                Answer::Immediate(offer.as_ssz_bytes().into())
+            }
+            HistoryQuery::Ancestors(request) => {
+                let unsigned_blocks = span.map_or(Vec::new(), |it| it.find_ancestors(request.root));
+                let read = Read::Ancestors { request, unsigned_blocks };
+                Answer::Queued(UploadClass::Joining, MAX_PIECE_RESPONSE_BYTES, read)
+            }
+            HistoryQuery::BasePiece(request) => {
+                let read = span.and_then(|it| it.find_piece(request)).map(Read::RelayedPiece);
+                let read = read.or_else(|| {
+                    let anchor = self.states.get_anchor(request.checkpoint, now)?;
+                    Some(Read::BasePiece { anchor, index: request.index })
+                });
+                let read = read.ok_or(Refusal::Unavailable)?;
                 Answer::Queued(UploadClass::Joining, MAX_PIECE_BYTES, read)
             }
             HistoryQuery::ValidatorKeys(request) => {
@@ -268,7 +295,7 @@ mod tests {
             let (id, peer) = (InboundId(start_slot), PeerId(Root::ZERO));
             let (service, account) = (Service::FinalizedBlocks, TransferAccount::default());
             let request = InboundRequest { id, peer, service, body, account };
-            server.handle_request(request, &mut outbox, Timestamp::ZERO);
+            server.handle_request(request, (None, &|_, _| SpanOffer::default()), &mut outbox, Timestamp::ZERO);
             let outputs = outbox.take_outputs();
             outputs.iter().any(|it| matches!(it, Output::Command(NetworkCommand::LimitResponse(_))))
         });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cassowary_history::checkpoint::CheckpointCache;
+use cassowary_history::checkpoint::{CheckpointCache, SPAN_EPOCHS};
 use cassowary_history::messages::{CheckpointStatus, CheckpointStatusRequest};
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::{MAX_REPLAY_EPOCHS, SnapshotStore, get_first_served_epoch};
@@ -124,6 +124,27 @@ impl ServedStates {
         is_announced.then_some(CheckpointStatus::NeedsReplay).ok_or(Refusal::Unavailable)
     }
 
+    /// Like `get_status`, for the base of a span, whose root the peer may not know yet.
+    pub fn get_base_status(
+        &mut self,
+        mut request: CheckpointStatusRequest,
+        now: Timestamp,
+    ) -> Option<CheckpointStatus> {
+        if request.checkpoint.root == Root::ZERO {
+            let slot = get_start_slot(request.checkpoint.epoch);
+            request.checkpoint.root = self.finalized.as_ref()?.state.get_block_root(slot)?;
+        }
+        self.get_status(request, now).ok()
+    }
+
+    /// Returns the queued epoch to replay next. A base precedes the others, since all joiners of a span share it.
+    fn select_queued_epoch(&self) -> Option<Epoch> {
+        let get_rank = |epoch: &Epoch| {
+            (!epoch.is_multiple_of(SPAN_EPOCHS), *epoch <= self.last_replay_epoch)
+        };
+        self.queue.keys().copied().min_by_key(get_rank)
+    }
+
     /// Starts the next queued replay if the limits allow it, and drops idle states. The repeated
     /// requests of the waiting peers take the role of a timer for the queue.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Timestamp) {
@@ -131,7 +152,7 @@ impl ServedStates {
         let is_idle = self.replay.is_none() && self.next_replay_time <= now;
         if let Some(finalized) = self.finalized.as_ref().filter(|_| is_idle)
             && self.cache.has_capacity(now)
-            && let Some(&epoch) = self.queue.keys().min_by_key(|it| **it <= self.last_replay_epoch)
+            && let Some(epoch) = self.select_queued_epoch()
             && let Some(QueuedReplay { checkpoint, base_epoch, .. }) = self.queue.remove(&epoch)
         {
             (self.replay, self.last_replay_epoch) = (Some((checkpoint, now)), epoch);

@@ -77,11 +77,11 @@ impl SnapshotStore {
         anchor.ok().filter(|anchor| anchor.checkpoint == expected)
     }
 
-    /// Stores the finalized `anchor` unless a snapshot is less than `SNAPSHOT_INTERVAL_EPOCHS`
-    /// older, and removes the snapshots that no served checkpoint needs.
+    /// Stores the finalized `anchor` if it is the first since a multiple of `SNAPSHOT_INTERVAL_EPOCHS`, whose
+    /// state joiners ask for, and removes the snapshots that no served checkpoint needs.
     pub fn record_finalized(&self, anchor: &Anchor) -> Result<(), StorageError> {
         let epoch = anchor.checkpoint.epoch;
-        if self.find_base_epoch(epoch).is_none_or(|base| epoch - base >= SNAPSHOT_INTERVAL_EPOCHS) {
+        if self.find_base_epoch(epoch) < Some(epoch - epoch % SNAPSHOT_INTERVAL_EPOCHS) {
             self.write_snapshot(anchor)?;
         }
         self.remove_unused(anchor)

@@ -194,7 +194,7 @@ impl Forger {
                 let keys = encode_validator_keys(self.anchor.state.get_registry(), *request);
                 keys.filter(|_| has_checkpoint(self.anchor.checkpoint)).map(Bytes::from)
             }
-            HistoryQuery::Header(_) => None,
+            HistoryQuery::Header(_) | HistoryQuery::SpanStatus(_) | HistoryQuery::Ancestors(_) | HistoryQuery::BasePiece(_) => None,
         }
     }
 
