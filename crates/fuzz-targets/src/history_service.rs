@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_history::backfill::DownloadOptions;
+use cassowary_history::messages::{HistoryQuery, HistoryRequest, encode_blocks_request};
 use cassowary_protocol::history::{HistoryService, HistoryStores, JobContext, Output};
 use cassowary_storage::{ChainStore, HistoryReader, HistoryStore, MemoryDisk, SnapshotStore};
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::*;
-use cassowary_types::{Encode, Root, Timestamp};
+use cassowary_types::{Decode, Root, Timestamp};
 
 use crate::Input;
 use crate::fixture::{FIXTURE, KEEP_ALL};
@@ -26,8 +28,8 @@ struct Participant {
 }
 
 impl Participant {
-    fn open(history_disk: MemoryDisk, chain_disk: MemoryDisk) -> Self {
-        let (config, disk) = (&FIXTURE.config, Arc::new(history_disk));
+    fn open(disk: Arc<MemoryDisk>, chain_disk: MemoryDisk) -> Self {
+        let config = &FIXTURE.config;
         let history =
             HistoryStore::open(disk.clone(), config.genesis_block_root, KEEP_ALL).unwrap();
         let snapshots = SnapshotStore::open(disk, config.genesis_block_root).unwrap();
@@ -95,20 +97,25 @@ impl Participant {
 }
 
 pub fn check_backfill(input: &mut Input) {
-    let mut holder =
-        Participant::open(FIXTURE.history_disk.copy_synced(), FIXTURE.chain_disk.copy_synced());
+    let history_disk = Arc::new(FIXTURE.history_disk.copy_synced());
+    let base = FIXTURE.blocks.iter().find(|built| built.header.slot == SLOTS_PER_PERIOD).unwrap();
+    let snapshots = SnapshotStore::open(history_disk.clone(), FIXTURE.config.genesis_block_root);
+    snapshots.unwrap().write_snapshot(&base.to_anchor()).unwrap();
+    let mut holder = Participant::open(history_disk, FIXTURE.chain_disk.copy_synced());
+    // The joiner then has to rebuild the checkpoint from its span.
+    let is_checkpoint_withheld: bool = input.draw();
     holder.service.set_finalized(FIXTURE.get_anchor().clone());
     holder.run_jobs(Timestamp::ZERO);
     let request =
-        FinalizedBlocksRequest { start_slot: input.vary(8200), max_count: input.vary(256) }
-            .as_ssz_bytes();
+        FinalizedBlocksRequest { start_slot: input.vary(8200), max_count: input.vary(256) };
+    let request = encode_blocks_request(request, input.draw());
     _ = holder.answer_request(
         Service::FinalizedBlocks,
         input.edit_rarely(&request),
         Timestamp::ZERO,
     );
 
-    let mut joiner = Participant::open(MemoryDisk::default(), MemoryDisk::default());
+    let mut joiner = Participant::open(Arc::default(), MemoryDisk::default());
     joiner.download_checkpoint(Timestamp::ZERO);
     let is_complete = |joiner: &Participant| {
         let coverage = joiner.reader.get_coverage();
@@ -123,8 +130,12 @@ pub fn check_backfill(input: &mut Input) {
         }
         for command in joiner.run_jobs(now) {
             let NetworkCommand::Request(request) = command else { continue };
-            let result =
-                holder.answer_request(request.service, input.edit_rarely(&request.body), now);
+            let result = match HistoryRequest::from_ssz_bytes(&request.body).unwrap().query {
+                HistoryQuery::CheckpointStatus(_) if is_checkpoint_withheld => {
+                    Err(Refusal::Unavailable)
+                }
+                _ => holder.answer_request(request.service, input.edit_rarely(&request.body), now),
+            };
             let result = result.map(|body| input.edit_rarely(&body).into()).map_err(Into::into);
             let event = NetworkEvent::Response { id: request.id, peer: request.peer, result };
             joiner.service.handle_network_event(event, now);

@@ -9,4 +9,5 @@ mod format;
 pub mod messages;
 mod recent_bytes;
 
+pub use compression::{compress_blocks, decompress_blocks};
 pub use format::*;

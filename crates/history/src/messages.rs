@@ -2,7 +2,8 @@
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use bytes::Bytes;
-use cassowary_types::{Checkpoint, Root, Slot};
+use cassowary_types::p2p::FinalizedBlocksRequest;
+use cassowary_types::{Checkpoint, DecodeError, Root, Slot};
 use ssz_derive::{Decode, Encode};
 
 use crate::backfill::{Item, ItemKind, ItemSet};
@@ -208,6 +209,21 @@ pub struct Availability {
     pub payload_ranges: Vec<(Slot, Slot)>,
     /// The items that the peer has just uploaded, for periods, chunks and payloads.
     pub recent_uploads: Vec<Bitmap>,
+}
+
+/// Returns the body of a `Service::FinalizedBlocks` request. A further byte asks for the response as one zstd
+/// frame, and makes release 0.5.3 refuse the request as invalid.
+pub fn encode_blocks_request(request: FinalizedBlocksRequest, is_compressed: bool) -> Vec<u8> {
+    match is_compressed {
+        true => ssz::Encode::as_ssz_bytes(&(request, true)),
+        false => ssz::Encode::as_ssz_bytes(&request),
+    }
+}
+
+/// The inverse of `encode_blocks_request`.
+pub fn decode_blocks_request(body: &[u8]) -> Result<(FinalizedBlocksRequest, bool), DecodeError> {
+    ssz::Decode::from_ssz_bytes(body)
+        .or_else(|_| ssz::Decode::from_ssz_bytes(body).map(|request| (request, false)))
 }
 
 /// Returns the answer that replaces a response of `byte_count` bytes: that number in 4 bytes. No

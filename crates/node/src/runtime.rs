@@ -291,6 +291,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             nonce_seed: cassowary_types::Root::new(rand::random()),
             is_evidence_waived: options.is_evidence_waived,
             has_signer: options.signer.is_some(),
+            skips_lookahead: config.signature_scheme == SignatureScheme::StandIn,
             trusted_epoch: read_trusted_epoch(&options, read_epoch()),
         };
         let mut node =

@@ -8,14 +8,18 @@ use cassowary_state::{
 };
 use cassowary_types::p2p::PeerId;
 use cassowary_types::{
-    Checkpoint, Decode, Encode, NetworkConfig, PublicKey, Root, Signature, SignedBeaconBlock, TreeHash,
+    Checkpoint, Decode, Encode, NetworkConfig, PublicKey, Root, Signature, SignedBeaconBlock,
+    TreeHash,
 };
 
 use super::CheckpointError;
 use super::span::{Span, verify_ancestors};
 use crate::backfill::ItemSet;
 use crate::compression::{compress_piece, decompress_piece};
-use crate::messages::{AncestorsRequest, CheckpointHeader, CheckpointPieceRequest, HistoryQuery, SpanOffer, ValidatorKeysRequest};
+use crate::messages::{
+    AncestorsRequest, CheckpointHeader, CheckpointPieceRequest, HistoryQuery, SpanOffer,
+    ValidatorKeysRequest,
+};
 
 /// The state's manifest, and on the direct route also the block. The state's pieces follow it.
 const HEADER_PIECE: u64 = 0;
@@ -346,8 +350,12 @@ mod tests {
         let forged_anchor = Anchor { block: forged_block.into(), ..anchor.clone() };
 
         let genesis_keys = builder.get_anchor().state.get_registry().clone();
-        let mut assembly =
-            Assembly::new(anchor.checkpoint, builder.get_config().clone(), Some(genesis_keys), None);
+        let mut assembly = Assembly::new(
+            anchor.checkpoint,
+            builder.get_config().clone(),
+            Some(genesis_keys),
+            None,
+        );
         let mut download = |source: &Anchor| {
             while let Some(index) = (0..64).find(|it| assembly.get_missing_pieces().contains(*it)) {
                 let bytes = encode_checkpoint_piece(source, index as u32).unwrap();

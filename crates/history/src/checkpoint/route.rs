@@ -411,7 +411,8 @@ mod tests {
         let builder = ChainBuilder::new(1, 20_000);
         let (anchor, config) = (builder.get_anchor(), builder.get_config().clone());
         let (options, mut now) = ((DownloadOptions::default(), RequestId(0)), Timestamp::ZERO);
-        let mut download = RouteDownload::new(Assembly::new(anchor.checkpoint, config, None, None), options, now);
+        let mut download =
+            RouteDownload::new(Assembly::new(anchor.checkpoint, config, None, None), options, now);
         for index in 0..peers.len() as u8 {
             download.pieces.add_peer(PeerId(Root::repeat_byte(index)), now);
         }
@@ -476,8 +477,11 @@ mod tests {
             DownloadOptions { order: DownloadOrder::default(), seed: 1, download_mbit_s: None };
         let checkpoint = config.get_genesis_checkpoint();
         let mut now = Timestamp::ZERO;
-        let mut download =
-            RouteDownload::new(Assembly::new(checkpoint, config, None, None), (options, RequestId(0)), now);
+        let mut download = RouteDownload::new(
+            Assembly::new(checkpoint, config, None, None),
+            (options, RequestId(0)),
+            now,
+        );
         for _ in 0..100 {
             let actions = download.poll_actions(now);
             assert!(actions.iter().any(|action| matches!(action, Action::FindPeers)), "at {now:?}");

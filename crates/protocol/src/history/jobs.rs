@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cassowary_history::checkpoint::{CheckpointError, Rebuild, encode_base_piece, encode_checkpoint_piece, encode_validator_keys};
-use cassowary_history::messages::{AncestorsRequest, HistoryQuery, RESPONSE_OVERHEAD_BYTES, ValidatorKeysRequest};
-use cassowary_history::{HistoryAnchor, VerifiedRecords, VerifyError};
+use cassowary_history::checkpoint::{
+    CheckpointError, Rebuild, encode_base_piece, encode_checkpoint_piece, encode_validator_keys,
+};
+use cassowary_history::messages::{
+    AncestorsRequest, HistoryQuery, RESPONSE_OVERHEAD_BYTES, ValidatorKeysRequest,
+};
+use cassowary_history::{HistoryAnchor, VerifiedRecords, VerifyError, compress_blocks};
 use cassowary_state::{Anchor, BeaconState, Registry};
 use cassowary_storage::{
     ChainStore, HistoryError, HistoryReader, HistoryStore, SnapshotStore, StorageError,
@@ -53,7 +57,7 @@ pub(super) enum Read {
     RelayedPiece(Bytes),
     Ancestors { request: AncestorsRequest, unsigned_blocks: Vec<Arc<SignedBeaconBlock>> },
     ValidatorKeys { registry: Arc<Registry>, request: ValidatorKeysRequest },
-    FinalizedBlocks { start_slot: Slot, max_count: u64 },
+    FinalizedBlocks { start_slot: Slot, max_count: u64, is_compressed: bool },
     Header { root: Root },
 }
 
@@ -89,7 +93,10 @@ pub(super) enum Outcome {
         result: Result<Bytes, Refusal>,
     },
     Replayed(ReplayResult),
-    Rebuilt { checkpoint: Checkpoint, state: Box<Result<BeaconState, CheckpointError>> },
+    Rebuilt {
+        checkpoint: Checkpoint,
+        state: Box<Result<BeaconState, CheckpointError>>,
+    },
     SnapshotWritten(Result<(), StorageError>),
     MissingSnapshot {
         missing: Option<MissingSnapshot>,
@@ -275,11 +282,14 @@ impl JobContext {
             Read::ValidatorKeys { registry, request } => encode_validator_keys(&registry, request)
                 .map(Bytes::from)
                 .ok_or(Refusal::Unavailable),
-            Read::FinalizedBlocks { start_slot, max_count } => {
+            Read::FinalizedBlocks { start_slot, max_count, is_compressed } => {
                 let blocks = self
                     .read_finalized_blocks(start_slot, max_count)
                     .map_err(convert_to_refusal)?;
-                Ok(blocks.as_ssz_bytes().into())
+                let encoding = blocks.as_ssz_bytes();
+                let response =
+                    if is_compressed { compress_blocks(&encoding) } else { Ok(encoding) };
+                response.map(Bytes::from).map_err(|_| Refusal::Busy)
             }
             Read::Header { root } => {
                 let slot = self.reader.find_block_slot(root).map_err(convert_to_refusal)?;

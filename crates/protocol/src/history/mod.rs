@@ -35,8 +35,8 @@ use bytes::Bytes;
 use cassowary_history::HistoryAnchor;
 use cassowary_history::VerifyError;
 pub use cassowary_history::backfill::{DownloadOptions, DownloadOrder};
-use cassowary_history::checkpoint::{CheckpointDownload, Span};
 pub use cassowary_history::checkpoint::CheckpointError;
+use cassowary_history::checkpoint::{CheckpointDownload, Span};
 use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES};
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
@@ -247,7 +247,8 @@ impl HistoryService {
                 let request = server::InboundRequest { id, peer, service, body, account };
                 let span = self.download.as_ref().and_then(CheckpointDownload::get_span);
                 let span = span.or(self.retained_span.as_ref().map(|(span, _)| span));
-                let build_offer = |epoch, status| self.context.build_span_offer(epoch, status, span);
+                let build_offer =
+                    |epoch, status| self.context.build_span_offer(epoch, status, span);
                 self.server.handle_request(request, (span, &build_offer), &mut self.outbox, now);
             }
             NetworkEvent::ResponseFinished { id, is_delivered } => {

@@ -108,9 +108,7 @@ impl Outbox {
     }
 
     pub fn cancel_checkpoint_requests(&mut self) {
-        let is_for_checkpoint = |_: &_, purpose: &mut _| {
-            matches!(purpose, Purpose::Checkpoint(..))
-        };
+        let is_for_checkpoint = |_: &_, purpose: &mut _| matches!(purpose, Purpose::Checkpoint(..));
         let ids = self.purposes.extract_if(.., is_for_checkpoint).map(|(id, _)| id);
         self.outputs.extend(ids.map(|id| Output::Command(NetworkCommand::CancelRequest(id))));
     }

@@ -11,7 +11,9 @@ use cassowary_history::backfill::{
 };
 use cassowary_history::checkpoint::Span;
 use cassowary_history::download::MAX_PIECE_RESPONSE_BYTES;
-use cassowary_history::messages::{CheckpointStatus, HistoryQuery, HistoryRequest, SpanOffer};
+use cassowary_history::messages::{
+    CheckpointStatus, HistoryQuery, HistoryRequest, SpanOffer, decode_blocks_request,
+};
 use cassowary_state::MAX_PIECE_BYTES;
 use cassowary_storage::SnapshotStore;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -82,7 +84,13 @@ impl Server {
         self.sent_announcements.remove(&peer);
     }
 
-    pub fn handle_request(&mut self, request: InboundRequest, spans: Spans, outbox: &mut Outbox, now: Timestamp) {
+    pub fn handle_request(
+        &mut self,
+        request: InboundRequest,
+        spans: Spans,
+        outbox: &mut Outbox,
+        now: Timestamp,
+    ) {
         let InboundRequest { id, peer, account, .. } = request;
         match self.choose_answer(&request, spans, now) {
             Ok(Answer::Immediate(response)) => outbox.respond(id, Ok(response)),
@@ -108,9 +116,9 @@ impl Server {
         now: Timestamp,
     ) -> Result<Answer, Refusal> {
         if request.service == Service::FinalizedBlocks {
-            let FinalizedBlocksRequest { start_slot, max_count } =
-                Decode::from_ssz_bytes(&request.body).map_err(|_| Refusal::InvalidRequest)?;
-            let read = Read::FinalizedBlocks { start_slot, max_count };
+            let (FinalizedBlocksRequest { start_slot, max_count }, is_compressed) =
+                decode_blocks_request(&request.body).map_err(|_| Refusal::InvalidRequest)?;
+            let read = Read::FinalizedBlocks { start_slot, max_count, is_compressed };
             self.protect_joiner(request.peer, now);
             return Ok(Answer::Queued(
                 UploadClass::Joining,
@@ -295,7 +303,12 @@ mod tests {
             let (id, peer) = (InboundId(start_slot), PeerId(Root::ZERO));
             let (service, account) = (Service::FinalizedBlocks, TransferAccount::default());
             let request = InboundRequest { id, peer, service, body, account };
-            server.handle_request(request, (None, &|_, _| SpanOffer::default()), &mut outbox, Timestamp::ZERO);
+            server.handle_request(
+                request,
+                (None, &|_, _| SpanOffer::default()),
+                &mut outbox,
+                Timestamp::ZERO,
+            );
             let outputs = outbox.take_outputs();
             outputs.iter().any(|it| matches!(it, Output::Command(NetworkCommand::LimitResponse(_))))
         });

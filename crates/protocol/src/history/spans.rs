@@ -32,9 +32,11 @@ impl JobContext {
         // The base's block precedes its slot if that was skipped.
         let start_slot = get_start_slot(base_epoch).saturating_sub(SLOTS_PER_CHUNK);
         let end_slot = get_start_slot(base_epoch.saturating_add(SPAN_EPOCHS));
-        let [stored_slots, unsigned_slots] =
-            [self.find_stored_slots(start_slot..end_slot), span.map_or(0..0, Span::get_block_slots)]
-                .map(|slots| (slots.start, slots.end));
+        let [stored_slots, unsigned_slots] = [
+            self.find_stored_slots(start_slot..end_slot),
+            span.map_or(0..0, Span::get_block_slots),
+        ]
+        .map(|slots| (slots.start, slots.end));
         let pieces = Bitmap::new(&span.map(|it| it.list_pieces(base_epoch)).unwrap_or_default());
         SpanOffer { status, pieces, stored_slots, unsigned_slots }
     }
@@ -67,7 +69,9 @@ impl JobContext {
         match unsigned_blocks.is_empty() || request.needs_signature {
             true => read_response(start_slot.max(request.base_slot))
                 .or_else(|| read_response(start_slot)),
-            false => encode_ancestors(request, unsigned_blocks.into_iter().map(Arc::unwrap_or_clone)),
+            false => {
+                encode_ancestors(request, unsigned_blocks.into_iter().map(Arc::unwrap_or_clone))
+            }
         }
     }
 }

@@ -139,9 +139,8 @@ impl ServedStates {
 
     /// Returns the queued epoch to replay next. A base precedes the others, since all joiners of a span share it.
     fn select_queued_epoch(&self) -> Option<Epoch> {
-        let get_rank = |epoch: &Epoch| {
-            (!epoch.is_multiple_of(SPAN_EPOCHS), *epoch <= self.last_replay_epoch)
-        };
+        let get_rank =
+            |epoch: &Epoch| (!epoch.is_multiple_of(SPAN_EPOCHS), *epoch <= self.last_replay_epoch);
         self.queue.keys().copied().min_by_key(get_rank)
     }
 

@@ -100,10 +100,12 @@ impl Node {
         }
         let (mut subscriptions, mut commands) = (Subscriptions::default(), Vec::new());
         subscriptions.update_topics(&mut chain, pools.get_local_validators(), &mut commands);
+        let mut sync = Sync::new(config.clone(), now);
+        sync.set_lookahead(!options.skips_lookahead);
         Ok(Self {
             readiness,
             rules,
-            sync: Sync::new(config.clone(), now),
+            sync,
             config,
             importer: Importer::new(chain, pools),
             duties,

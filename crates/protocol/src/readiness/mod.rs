@@ -50,6 +50,10 @@ pub struct StartOptions {
     pub has_signer: bool,
     /// The trust period counts from this epoch, unless the finalized checkpoint or the floor is newer.
     pub trusted_epoch: cassowary_types::Epoch,
+    /// Forward sync verifies every signature, without a second transition that covers blocks. That is a third faster
+    /// under the stand-in scheme, whose nodes set it, and five times slower under BLS. Simulations leave it off, so
+    /// that they test the cover. See `journal/covered-blocks.md`.
+    pub skips_lookahead: bool,
 }
 
 #[derive(Debug)]

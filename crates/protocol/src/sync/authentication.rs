@@ -21,6 +21,7 @@ struct Outcome {
 
 #[derive(Default)]
 pub struct Authentication {
+    pub is_enabled: bool,
     job_queue: JobQueue<Outcome>,
     /// Whether the job's blocks have left the sequence.
     is_job_obsolete: bool,
@@ -55,6 +56,10 @@ fn examine_bodies(
 }
 
 impl Authentication {
+    pub fn new() -> Self {
+        Self { is_enabled: true, ..Self::default() }
+    }
+
     /// Applies the result of an ended job, and starts the next. `bodies` is the sequence.
     pub fn poll<'a>(
         &mut self,
@@ -76,7 +81,8 @@ impl Authentication {
             self.lookahead = None;
         }
         let bodies = bodies.skip(self.blocks.len());
-        if !self.job_queue.is_idle()
+        if !self.is_enabled
+            || !self.job_queue.is_idle()
             || self.refused_count > 0
             || bodies.clone().nth(COVERING_BLOCK_COUNT - 1).is_none()
         {
@@ -127,6 +133,7 @@ impl Authentication {
     /// Records that blocks have left the sequence without an import.
     pub fn discard_results(&mut self) {
         let job_queue = std::mem::take(&mut self.job_queue);
-        *self = Self { is_job_obsolete: !job_queue.is_idle(), job_queue, ..Self::default() };
+        let (is_enabled, is_job_obsolete) = (self.is_enabled, !job_queue.is_idle());
+        *self = Self { is_enabled, is_job_obsolete, job_queue, ..Self::default() };
     }
 }

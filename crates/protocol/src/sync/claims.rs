@@ -29,6 +29,8 @@ pub struct Query<'a> {
     pub last_block: Option<Leaf>,
     /// The `BlockResponse::queue_weight` of the class's responses that wait for their import.
     pub queued_count: usize,
+    /// Whether other peers are preferred for finalized blocks.
+    pub is_deferred: bool,
 }
 
 impl Query<'_> {
@@ -37,7 +39,7 @@ impl Query<'_> {
     fn needs_blocks(&self, target_slot: Slot) -> bool {
         let has_gap =
             self.last_block.is_some_and(|it| it.slot < target_slot.saturating_sub(SLOTS_PER_EPOCH));
-        self.queued_count == 0 || (self.queued_count < MAX_QUEUED_RESPONSE_COUNT && has_gap)
+        self.queued_count == 0 || (self.queued_count < MAX_QUEUED_WEIGHT && has_gap)
     }
 }
 
@@ -250,7 +252,9 @@ impl PeerClaims {
     fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Selection<FetchRequest> {
         let end_slot = get_start_slot(self.status.finalized.epoch);
         let is_continuation_unknown = self.is_on_other_chain && query.queued_count > 0;
-        if is_continuation_unknown || !query.needs_blocks(end_slot.saturating_add(SLOTS_PER_EPOCH))
+        if is_continuation_unknown
+            || query.is_deferred
+            || !query.needs_blocks(end_slot.saturating_add(SLOTS_PER_EPOCH))
         {
             return Selection::Blocked;
         }

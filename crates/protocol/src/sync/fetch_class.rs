@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use cassowary_history::download::{MAX_PIECE_RESPONSE_BYTES, TrackerOptions, Urgency};
+use cassowary_history::messages::encode_blocks_request;
 use cassowary_types::memory::PoolLimit;
 use cassowary_types::p2p::{FinalizedBlocksRequest, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, Service};
 use cassowary_types::{Encode, Root, Slot};
@@ -76,6 +77,16 @@ impl FetchClass {
     }
 }
 
+/// The form in which a peer is asked for a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    /// The peer is known to run release 0.5.3.
+    Legacy,
+    Plain,
+    /// Like `Plain`, but finalized blocks come as a zstd frame.
+    Compressed,
+}
+
 /// What one request asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum FetchRequest {
@@ -128,14 +139,14 @@ impl FetchRequest {
     }
 
     /// Returns the service, the body and the response limit of the request.
-    pub fn encode_request(&self, is_legacy: bool) -> (Service, Vec<u8>, usize) {
+    pub fn encode_request(&self, encoding: Encoding) -> (Service, Vec<u8>, usize) {
         let (request, max_bytes) = match self.clone() {
             Self::FinalizedBlocks(request) => {
-                let body = request.as_ssz_bytes();
+                let body = encode_blocks_request(request, encoding == Encoding::Compressed);
                 return (Service::FinalizedBlocks, body, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES);
             }
             Self::Blocks(request) => (ChainRequest::Blocks(request), MAX_BLOCKS_RESPONSE_BYTES),
-            Self::Payloads(roots) if is_legacy => {
+            Self::Payloads(roots) if encoding == Encoding::Legacy => {
                 (ChainRequest::WholePayloads(roots), MAX_RESPONSE_BYTES)
             }
             Self::Payloads(roots) => (ChainRequest::Payloads(roots), MAX_PIECE_RESPONSE_BYTES),

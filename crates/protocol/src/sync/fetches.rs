@@ -10,9 +10,10 @@ use cassowary_history::download::{
 use cassowary_types::p2p::{NetworkCommand, PeerId, RequestId};
 use cassowary_types::{Root, Timestamp};
 
-use super::fetch_class::{FetchClass, FetchRequest};
+use super::fetch_class::{Encoding, FetchClass, FetchRequest};
 use super::limits::{MAX_RESPONSE_BYTES, RESPONSE_TARGET_BYTES};
 use super::requester::Requester;
+use super::survey::SourceSurvey;
 use crate::import::Context;
 
 /// The first request to a peer asks for what any peer has lately delivered in this time. So does each one for
@@ -27,8 +28,7 @@ pub struct Fetch {
     pub subject: FetchRequest,
     /// Whether the peer has claimed data of the class again since the request.
     pub has_later_offer: bool,
-    /// Whether the peer was known to run release 0.5.3.
-    pub is_legacy: bool,
+    pub encoding: Encoding,
     send_time: Timestamp,
     /// The response's length and latency, once it has arrived.
     response: (usize, Duration),
@@ -56,6 +56,7 @@ pub struct Fetches {
     classes: [ClassState; FetchClass::ALL.len()],
     /// The peers that have refused `ChainRequest::Payloads`, as release 0.5.3 does.
     legacy_peers: BTreeSet<PeerId>,
+    pub survey: SourceSurvey,
     retry_delay: Duration,
 }
 
@@ -68,7 +69,8 @@ impl Fetches {
             assemblies: PayloadAssemblies::new(class.get_max_assembly_count()),
             piece_time: None,
         });
-        Self { classes, legacy_peers: BTreeSet::new(), retry_delay: requester.get_retry_delay() }
+        let (legacy_peers, survey) = Default::default();
+        Self { classes, legacy_peers, survey, retry_delay: requester.get_retry_delay() }
     }
 
     pub fn get_tracker(&mut self, class: FetchClass) -> &mut RequestTracker<Fetch> {
@@ -95,6 +97,7 @@ impl Fetches {
 
     pub fn remove_peer(&mut self, peer: PeerId, now: Timestamp) {
         self.legacy_peers.remove(&peer);
+        self.survey.remove_peer(peer);
         self.iter_trackers().for_each(|tracker| tracker.remove_peer(peer, now));
         self.invalidate_offers();
     }
@@ -257,7 +260,16 @@ impl Fetches {
                     selection => selection,
                 };
                 selection.map(|subject| {
-                    let (peer, request) = (offer.peer, subject.encode_request(is_legacy));
+                    let encoding = match subject {
+                        FetchRequest::FinalizedBlocks(_)
+                            if self.survey.is_compressing(offer.peer) =>
+                        {
+                            Encoding::Compressed
+                        }
+                        _ if is_legacy => Encoding::Legacy,
+                        _ => Encoding::Plain,
+                    };
+                    let (peer, request) = (offer.peer, subject.encode_request(encoding));
                     tracing::trace!(%peer, ?class, ?subject, "sending a fetch");
                     let max_bytes = request.2;
                     let id = requester.send_request(peer, subject.get_name(), request, context);
@@ -268,7 +280,7 @@ impl Fetches {
                         class,
                         subject,
                         has_later_offer,
-                        is_legacy,
+                        encoding,
                         send_time: now,
                         response,
                     };

@@ -41,9 +41,11 @@ pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
 pub const MAX_HEAD_PAYLOAD_BACKLOG: usize = 256;
 /// Fetches of one class in flight, overdue ones included and trials not.
 pub const MAX_FETCH_COUNT: usize = 8;
-/// Responses with the head's blocks that wait for their import. Each job authenticates about half of them,
+/// Of the responses with the head's blocks that wait for their import. Each job authenticates about half of them,
 /// and verifies the votes of 25 blocks whatever their number.
-pub const MAX_QUEUED_RESPONSE_COUNT: usize = 8;
+pub const MAX_QUEUED_WEIGHT: usize = 16;
+/// A response weighs one for each started `RESPONSE_TARGET_BYTES`, or for each this many blocks.
+pub const BLOCKS_PER_QUEUE_WEIGHT: usize = 96;
 /// A request fails after a slot without progress, and no sooner than this.
 pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 

@@ -17,6 +17,7 @@ mod responses;
 mod server;
 mod start_search;
 mod step_size;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod vote_response;
@@ -28,7 +29,7 @@ use bytes::Bytes;
 use cassowary_history::download::Selection;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp};
+use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp, get_epoch};
 
 use self::authentication::Authentication;
 use self::claims::{PeerClaims, Query};
@@ -41,8 +42,10 @@ use self::requester::Requester;
 use self::responses::BlockResponse;
 use self::server::{InboundRequest, Server};
 use self::step_size::StepSize;
+use self::survey::MIN_SURVEYED_EPOCHS;
 use self::vote_response::VoteResponse;
-use crate::chain::FinalityRelation;
+use crate::chain::limits::MIN_PARALLEL_BLOCK_COUNT;
+use crate::chain::{Chain, FinalityRelation};
 use crate::import::{Context, Importer, Missing};
 use crate::readiness::limits::get_max_claimed_lag_slots;
 
@@ -63,8 +66,8 @@ pub(crate) struct Sync {
     vote_responses: VecDeque<VoteResponse>,
     /// For the next votes of the first of `vote_responses`.
     vote_job: cassowary_storage::JobQueue<crate::votes::SignatureResults>,
-    /// Whether a response with the head's blocks has arrived since the last step.
-    has_new_blocks: bool,
+    /// Whether the last `poll` imported many blocks and sent no fetch. The next one does the reverse.
+    are_fetches_due: bool,
     authentication: Authentication,
     /// For blocks that are verified in full, and for authenticated ones.
     step_sizes: [StepSize; 2],
@@ -97,8 +100,8 @@ impl Sync {
             block_responses: VecDeque::new(),
             vote_responses: VecDeque::new(),
             vote_job: Default::default(),
-            has_new_blocks: false,
-            authentication: Authentication::default(),
+            are_fetches_due: false,
+            authentication: Authentication::new(),
             step_sizes: [StepSize::new(), StepSize::new()],
             history_gap: HistoryGap::default(),
             is_vote_repair_paused: false,
@@ -118,8 +121,14 @@ impl Sync {
     pub fn restart(self, config: NetworkConfig, now: Timestamp) -> Self {
         let mut sync =
             Self { requester: self.requester, server: self.server, ..Self::new(config, now) };
+        sync.set_lookahead(self.authentication.is_enabled);
         self.claims.into_keys().for_each(|peer| sync.add_peer(peer, now));
         sync
+    }
+
+    /// See `StartOptions::skips_lookahead`.
+    pub fn set_lookahead(&mut self, is_enabled: bool) {
+        self.authentication.is_enabled = is_enabled;
     }
 
     pub fn set_current(&mut self, is_current: bool) {
@@ -228,6 +237,10 @@ impl Sync {
         if let Some(fetch) = self.fetches.handle_response(id, byte_count, context.now) {
             return self.handle_fetch_response(fetch, result, importer, context);
         }
+        if self.fetches.survey.handle_response((id, peer), result.as_ref().err().copied()) {
+            self.fetches.invalidate_offers();
+            return Ok(());
+        }
         if let Some(round_trip) = self.exchange.finish_request(
             (id, peer),
             result.is_ok(),
@@ -264,7 +277,13 @@ impl Sync {
         {
             status.votes.retain(|summary| summary.slot != slot);
         }
+        let start_slot = self.get_next_block_slot(&importer.chain);
         if let Some(claims) = self.claims.get_mut(&peer) {
+            if status.finalized.epoch >= get_epoch(start_slot).saturating_add(MIN_SURVEYED_EPOCHS)
+                && !importer.chain.has_block(status.finalized.root)
+            {
+                self.fetches.survey.ask_peer((peer, start_slot), &mut self.requester, context);
+            }
             let clock_slot = importer.chain.get_config().get_slot_at(context.now);
             let offset = clock_slot.checked_signed_diff(status.clock_slot).unwrap_or(i64::MIN);
             let offsets = self.clock_offset_slots.into_iter().chain([offset]);
@@ -288,6 +307,13 @@ impl Sync {
                 .into_iter()
                 .for_each(|class| self.fetches.add_offer(peer, class, round_trip, context.now));
         }
+    }
+
+    /// Returns the slot from which the next finalized blocks are expected.
+    fn get_next_block_slot(&self, chain: &Chain) -> Slot {
+        let last_block = self.last_blocks[FetchClass::HeadBlocks as usize];
+        let finalized_slot = chain.get_finalized_anchor().block.message.slot;
+        last_block.map_or(0, |block| block.slot).max(finalized_slot).saturating_add(1)
     }
 
     /// Returns the jobs that read a response and that authenticate fetched blocks, once.
@@ -382,7 +408,9 @@ impl Sync {
             self.server.finish_read(&importer.chain, context)?;
             self.is_poll_due |= self.server.has_requests();
         }
-        self.import_queued_blocks(importer, context)?;
+        // `context.now` is older by the time of that step, by which a fetch would appear slower than it is.
+        self.are_fetches_due =
+            self.import_queued_blocks(importer, context)? >= MIN_PARALLEL_BLOCK_COUNT;
         self.add_missing_data(importer, context.now);
         let (head, has_fetched_votes) =
             (importer.chain.get_head(), std::mem::take(&mut self.has_fetched_votes));
@@ -395,10 +423,28 @@ impl Sync {
         }
         // The next poll sees the head that these votes yield.
         self.import_queued_votes(importer, context)?;
+        if !self.are_fetches_due {
+            self.send_fetches(importer, context);
+        }
+        let (now, is_current) = (context.now, self.exchange.is_current);
+        self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
+        let encode =
+            || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
+        self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
+        Ok(())
+    }
+
+    fn send_fetches(&mut self, importer: &mut Importer, context: &mut Context) {
         let chain = &importer.chain;
         let is_missing =
             |root| chain.get_missing_payload(root).is_some() && !chain.is_payload_unsynced(root);
         self.fetches.cancel_obsolete_fetches(is_missing, context.now);
+        let next_epoch = get_epoch(self.get_next_block_slot(chain));
+        let is_ahead =
+            |peer| self.claims.get(&peer).is_some_and(|it| it.get_finalized_epoch() > next_epoch);
+        let (survey, timeout) = (&mut self.fetches.survey, self.requester.get_slot_duration());
+        survey.record_finality(chain.get_finalized().epoch, context.now);
+        let deferred_peers = survey.list_deferred_peers(is_ahead, timeout, context.now);
         let find_offer = |peer, class, max_count, reserved: &[&FetchRequest]| {
             if class == FetchClass::Votes && self.is_vote_repair_paused {
                 return Selection::Exhausted;
@@ -409,18 +455,13 @@ impl Sync {
             let responses = self.block_responses.iter().filter(|it| it.fetch.class == class);
             let queued_count = responses.map(|it| it.queue_weight).sum();
             let last_block = self.last_blocks[class as usize];
-            let query = Query { class, max_count, reserved, last_block, queued_count };
+            let is_deferred = deferred_peers.contains(&peer);
+            let query = Query { class, max_count, reserved, last_block, queued_count, is_deferred };
             self.claims
                 .get_mut(&peer)
                 .map_or(Selection::Exhausted, |it| it.find_offer(&query, importer))
         };
         self.fetches.send_fetches(find_offer, &mut self.requester, context);
-        let (now, is_current) = (context.now, self.exchange.is_current);
-        self.has_unsynced_payload = importer.chain.get_last_payload_number() > 0;
-        let encode =
-            || ChainRequest::Status(build_status(importer, is_current, now)).as_ssz_bytes();
-        self.exchange.send_statuses(encode, self.get_idle_time(), &mut self.requester, context);
-        Ok(())
     }
 
     fn get_idle_time(&self) -> Timestamp {

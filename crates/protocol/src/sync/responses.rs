@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cassowary_history::decompress_blocks;
 use cassowary_history::download::{self, PayloadEntry, verify_payload_piece};
 use cassowary_state::AuthenticatedBlock;
 use cassowary_storage::StorageError;
@@ -13,9 +14,9 @@ use cassowary_types::{
 };
 
 use super::Sync;
-use super::fetch_class::{FetchClass, FetchRequest};
+use super::fetch_class::{Encoding, FetchClass, FetchRequest};
 use super::fetches::Fetch;
-use super::limits::RESPONSE_TARGET_BYTES;
+use super::limits::{BLOCKS_PER_QUEUE_WEIGHT, RESPONSE_TARGET_BYTES};
 use super::messages::{Body, Leaf, PayloadPieceRequest};
 use crate::chain::{Chain, ImportOutcome};
 use crate::import::{Admission, Context, Dependency, Importer, Source};
@@ -50,9 +51,9 @@ impl From<DecodeError> for Failure {
 /// A response whose blocks wait for their import.
 pub struct BlockResponse {
     pub fetch: Fetch,
-    /// One for each started `RESPONSE_TARGET_BYTES`.
+    /// See `BLOCKS_PER_QUEUE_WEIGHT`.
     pub queue_weight: usize,
-    bodies: VecDeque<Body>,
+    pub bodies: VecDeque<Body>,
     new_count: usize,
     /// The last block that is imported.
     last_block: Option<Leaf>,
@@ -96,7 +97,7 @@ impl Sync {
             (
                 Err(RequestError::Refused(Refusal::InvalidRequest)),
                 FetchRequest::Payloads(_) | FetchRequest::PayloadPiece(_),
-            ) if !fetch.is_legacy => {
+            ) if fetch.encoding != Encoding::Legacy => {
                 self.fetches.mark_legacy(fetch.peer, context.now);
                 self.fetches.end_fetch(&fetch, Some(download::Failure::Obsolete), context.now);
                 return Ok(());
@@ -109,6 +110,12 @@ impl Sync {
                 let claims = self.claims.entry(fetch.peer);
                 claims.and_modify(|claims| claims.record_unavailable_payloads(&[piece.root]));
                 Err(Failure::Obsolete)
+            }
+            (Err(error), FetchRequest::FinalizedBlocks(_)) => {
+                self.fetches.survey.record_error(fetch.peer, error);
+                let is_legacy = fetch.encoding == Encoding::Compressed
+                    && error == Refusal::InvalidRequest.into();
+                Err(if is_legacy { Failure::Obsolete } else { Failure::Request(error) })
             }
             (Err(error), _) => Err(Failure::Request(error)),
             (Ok(body), FetchRequest::Payloads(roots)) => {
@@ -126,30 +133,58 @@ impl Sync {
                 Err(failure) => Err(failure),
             },
             (Ok(body), FetchRequest::Blocks(_) | FetchRequest::FinalizedBlocks(_)) => {
-                match decode_blocks(&body, &fetch) {
-                    Ok((bodies, last_block)) => {
-                        self.fetches.record_item_count(&fetch, bodies.len());
-                        if self.is_probe(&fetch) {
-                            self.record_gap_proof(&fetch, &bodies, &importer.chain, context.now);
-                        } else {
-                            self.last_blocks[fetch.class as usize] = Some(last_block);
-                        }
-                        let response = BlockResponse {
-                            fetch,
-                            queue_weight: body.len().div_ceil(RESPONSE_TARGET_BYTES),
-                            bodies: bodies.into(),
-                            new_count: 0,
-                            last_block: None,
-                        };
-                        self.has_new_blocks |= response.fetch.class == FetchClass::HeadBlocks;
-                        self.block_responses.push_back(response);
-                        return Ok(());
-                    }
+                match self.queue_blocks(&fetch, body, &importer.chain, context.now) {
+                    Ok(()) => return Ok(()),
                     Err(failure) => Err(failure),
                 }
             }
         };
         self.conclude_fetch(&fetch, result, context)
+    }
+
+    fn queue_blocks(
+        &mut self,
+        fetch: &Fetch,
+        mut response: Bytes,
+        chain: &Chain,
+        now: Timestamp,
+    ) -> Result<(), Failure> {
+        if fetch.encoding == Encoding::Compressed {
+            let describe = |error| Failure::Invalid(format!("blocks do not decompress: {error}"));
+            response = decompress_blocks(&response).map_err(describe)?.into();
+        }
+        let (mut bodies, last_block) = decode_blocks(&response, fetch)?;
+        self.fetches.record_item_count(fetch, bodies.len());
+        if self.is_probe(fetch) {
+            self.record_gap_proof(fetch, &bodies, chain, now);
+        } else {
+            bodies.drain(..self.count_repeated_blocks(fetch.class, &bodies));
+            if bodies.is_empty() {
+                return Err(Failure::Obsolete);
+            }
+            self.last_blocks[fetch.class as usize] = Some(last_block);
+        }
+        let queue_weight = (response.len().div_ceil(RESPONSE_TARGET_BYTES))
+            .max(bodies.len().div_ceil(BLOCKS_PER_QUEUE_WEIGHT));
+        let (fetch, bodies) = (fetch.clone(), bodies.into());
+        let response =
+            BlockResponse { fetch, queue_weight, bodies, new_count: 0, last_block: None };
+        self.block_responses.push_back(response);
+        Ok(())
+    }
+
+    /// Returns how many of the first `bodies` the queue has had, as after a hedged request. The head's blocks
+    /// are authenticated as one chain, which a repeated block would end.
+    fn count_repeated_blocks(&self, class: FetchClass, bodies: &[Body]) -> usize {
+        let responses = (self.block_responses.iter())
+            .filter(|it| class == FetchClass::HeadBlocks && it.fetch.class == class);
+        let mut queued_bodies = responses.flat_map(|response| &response.bodies);
+        let last_queued_body = queued_bodies.clone().next_back();
+        match bodies.iter().position(|body| Some(body) == last_queued_body) {
+            Some(index) => index + 1,
+            None if queued_bodies.any(|body| Some(body) == bodies.last()) => bodies.len(),
+            None => 0,
+        }
     }
 
     fn import_payloads(
@@ -215,13 +250,14 @@ impl Sync {
         }
     }
 
-    /// Imports the next blocks of the oldest response in the first class that has one.
+    /// Imports the next blocks of the oldest response in the first class that has one. Returns how many are new.
     pub(super) fn import_queued_blocks(
         &mut self,
         importer: &mut Importer,
         context: &mut Context,
-    ) -> Result<(), StorageError> {
+    ) -> Result<usize, StorageError> {
         let max_counts = self.step_sizes.each_mut().map(|it| it.update_block_count(context.now));
+        let are_fetches_due = std::mem::take(&mut self.are_fetches_due);
         let is_head = |response: &BlockResponse| response.fetch.class == FetchClass::HeadBlocks;
         let head_bodies =
             self.block_responses.iter().filter(|it| is_head(it)).flat_map(|it| &it.bodies);
@@ -230,13 +266,11 @@ impl Sync {
         let responses = (self.block_responses.iter().enumerate())
             .filter(|(_, it)| !(is_head(it) && self.authentication.is_pending()));
         let Some((index, _)) = responses.min_by_key(|(_, it)| it.fetch.class) else {
-            return Ok(());
+            return Ok(0);
         };
         self.is_poll_due = true;
-        // The next request leaves before the step, or the download could not outrun the import.
-        if std::mem::take(&mut self.has_new_blocks) && !self.authentication.get_blocks().is_empty()
-        {
-            return Ok(());
+        if are_fetches_due {
+            return Ok(0);
         }
         let response = &mut self.block_responses[index];
         let (previous_count, body_count) = (response.new_count, response.bodies.len());
@@ -244,7 +278,8 @@ impl Sync {
         let step_kind = usize::from(!authenticated.is_empty());
         let result =
             response.import_next_blocks(max_counts[step_kind], authenticated, importer, context);
-        self.step_sizes[step_kind].record_step(context.now, response.new_count - previous_count);
+        let step_count = response.new_count - previous_count;
+        self.step_sizes[step_kind].record_step(context.now, step_count);
         match result {
             _ if !is_head(response) => {}
             Ok(()) => self.authentication.remove_blocks(body_count - response.bodies.len()),
@@ -280,7 +315,7 @@ impl Sync {
             }
             self.conclude_fetch(&fetch, result, context)?;
         }
-        Ok(())
+        Ok(step_count)
     }
 
     /// Drops the queued responses of `class`, unless the first extends an imported block. They were requested

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cassowary_history::compress_blocks;
+use cassowary_history::messages::decode_blocks_request;
 use cassowary_protocol::sync::messages::{ChainRequest, Status};
 use cassowary_protocol::votes::is_presence;
 use cassowary_protocol::{
@@ -434,12 +436,18 @@ impl Network {
                 let receiver = usize::from(request.peer.0[0]);
                 if request.service == Service::FinalizedBlocks {
                     host.finalized_request_count += 1;
-                    let start_slot =
-                        FinalizedBlocksRequest::from_ssz_bytes(&request.body).unwrap().start_slot;
-                    let result = match !self.hosts[receiver].serves_slot(start_slot) {
-                        true => Err(Refusal::Expired.into()),
-                        false => Ok(self.serve_finalized_blocks(receiver, &request.body)),
-                    };
+                    let (body, is_compressed) = decode_blocks_request(&request.body).unwrap();
+                    let result =
+                        (self.hosts[receiver].serves_slot(body.start_slot))
+                            .then(|| self.serve_finalized_blocks(receiver, body))
+                            .map(|it| {
+                                if is_compressed {
+                                    compress_blocks(&it).unwrap().into()
+                                } else {
+                                    it
+                                }
+                            })
+                            .ok_or(Refusal::Expired.into());
                     let (id, peer) = (request.id, request.peer);
                     return self
                         .events
@@ -517,8 +525,7 @@ impl Network {
     }
 
     /// Stands in for the history service. The chain store keeps what has not been archived.
-    fn serve_finalized_blocks(&self, index: usize, request: &[u8]) -> Bytes {
-        let request = FinalizedBlocksRequest::from_ssz_bytes(request).unwrap();
+    fn serve_finalized_blocks(&self, index: usize, request: FinalizedBlocksRequest) -> Bytes {
         let chain = self.get_node(index).get_chain();
         let read_block = |root| chain.get_store().read_block(root).unwrap();
         let newest_first = std::iter::successors(read_block(chain.get_finalized().root), |block| {

@@ -20,19 +20,19 @@ use crate::fixture::{
 };
 use crate::network::Network;
 
-fn start_download(network: &mut Network, checkpoint: Checkpoint, has_keys: bool) -> PeerId {
+pub fn start_download(network: &mut Network, checkpoint: Checkpoint, has_keys: bool) -> PeerId {
     let (joiner, now) = (network.add_empty_node(HistoryOptions::default()), network.now);
     let registry = has_keys.then(|| get_anchor(0).state.get_registry().clone());
     network.get_node(joiner).service.download_checkpoint(checkpoint, registry, now);
     joiner
 }
 
-fn wait_for_result(network: &mut Network, joiner: PeerId) -> Result<Anchor, CheckpointError> {
+pub fn wait_for_result(network: &mut Network, joiner: PeerId) -> Result<Anchor, CheckpointError> {
     network.run_until(|network| network.checkpoints.contains_key(&joiner));
     network.checkpoints[&joiner].clone()
 }
 
-fn assert_anchor_is_real(anchor: &Anchor) {
+pub fn assert_anchor_is_real(anchor: &Anchor) {
     assert_eq!(anchor.encode_with_keys(), get_anchor(anchor.checkpoint.epoch).encode_with_keys());
 }
 

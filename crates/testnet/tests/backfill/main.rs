@@ -13,4 +13,5 @@ mod rejoin;
 mod serving;
 mod shares;
 mod sockets;
+mod spans;
 mod upgrades;

@@ -140,7 +140,14 @@ fn leaf_of_the_latest_status_is_requested_before_blocks_that_earlier_votes_name(
     claims.add_block_target(Leaf { slot: Slot::MAX, root: Root::repeat_byte(2) }, &importer.chain);
     claims.set_status(status, &importer.chain);
     let class = FetchClass::OtherBlocks;
-    let query = Query { class, max_count: 1, reserved: &[], last_block: None, queued_count: 0 };
+    let query = Query {
+        class,
+        max_count: 1,
+        reserved: &[],
+        last_block: None,
+        queued_count: 0,
+        is_deferred: false,
+    };
     let offer = claims.find_offer(&query, importer);
     assert!(
         matches!(&offer, Selection::Request(FetchRequest::Blocks(it)) if it.target == leaf.root),

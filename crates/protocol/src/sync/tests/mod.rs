@@ -95,7 +95,9 @@ fn forged_response_in_a_full_queue_bans_only_its_sender_and_is_not_stored() {
     network.add_peers(2, Behaviour::Honest);
     network.add_peers(2, Behaviour::SwappingSignatures);
     network.client.job_time += Duration::from_secs(5);
-    while network.client.sync.block_responses.len() < MAX_QUEUED_RESPONSE_COUNT {
+    while network.client.sync.block_responses.iter().map(|it| it.queue_weight).sum::<usize>()
+        < MAX_QUEUED_WEIGHT
+    {
         assert!(!network.has_server_head(), "the import did not wait for the job");
         network.run_step();
     }
@@ -128,6 +130,44 @@ fn probes_of_peers_without_history_delay_a_sync_no_more_than_their_refusals() {
         network.run_until_synced()
     });
     assert!(seconds < baseline_seconds + 12.0 * 0.15, "{seconds} s, baseline {baseline_seconds} s");
+}
+
+#[test]
+fn peers_without_history_cost_a_distant_node_one_round_trip_together() {
+    let blocks = create_builder().build_blocks(2048).unwrap();
+    let [baseline_seconds, seconds] = [0, 48].map(|peer_count| {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        network.add_peers(peer_count, Behaviour::WithoutHistory);
+        network.add_peers(1, Behaviour::Honest);
+        network.run_until_synced()
+    });
+    assert!(seconds < baseline_seconds + 0.5, "{seconds} s, baseline {baseline_seconds} s");
+}
+
+#[test]
+fn finalized_blocks_are_compressed_unless_their_peer_runs_the_last_release() {
+    let blocks = create_builder().build_blocks(600).unwrap();
+    let [byte_count, legacy_byte_count] = [Behaviour::Honest, Behaviour::Legacy].map(|behaviour| {
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        network.add_peers(1, behaviour);
+        network.run_until_synced();
+        network.received_bytes
+    });
+    assert!(byte_count < 0.8 * legacy_byte_count, "{byte_count} against {legacy_byte_count}");
+}
+
+#[test]
+fn response_to_a_hedged_request_adds_no_block_to_the_queue_again() {
+    let blocks = create_builder().build_blocks(1000).unwrap();
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(3, Behaviour::Overloaded);
+    network.add_peers(1, Behaviour::Busy);
+    network.client.job_time += Duration::from_secs(20);
+    while !network.has_server_head() {
+        network.run_step();
+        let bodies = network.client.sync.block_responses.iter().flat_map(|it| &it.bodies);
+        assert_eq!(std::collections::BTreeSet::from_iter(bodies.clone()).len(), bodies.count());
+    }
 }
 
 #[test]

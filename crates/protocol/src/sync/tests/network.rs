@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cassowary_history::compress_blocks;
+use cassowary_history::messages::decode_blocks_request;
 use cassowary_state::BuiltBlock;
 use cassowary_storage::{ChainStore, MemoryDisk};
 use cassowary_types::{Attestation, SignedBeaconBlock};
@@ -85,8 +87,8 @@ impl Host {
 
     fn answer_request(&mut self, request: &OutboundRequest) -> Result<Bytes, Refusal> {
         if request.service == Service::FinalizedBlocks {
-            let FinalizedBlocksRequest { start_slot, max_count } =
-                Decode::from_ssz_bytes(&request.body).unwrap();
+            let (FinalizedBlocksRequest { start_slot, max_count }, _) =
+                decode_blocks_request(&request.body).unwrap();
             let store = self.importer.chain.get_store();
             let roots = store.get_finalized_roots(start_slot..Slot::MAX, max_count as usize);
             let blocks = roots.iter().map(|(_, root)| store.read_block(*root).unwrap().unwrap());
@@ -195,12 +197,15 @@ impl Network {
         let result = self.server.answer_request(&request).map_err(RequestError::from);
         let behaviour = self.peers[usize::from(request.peer.0[0])];
         let body = ChainRequest::from_ssz_bytes(&request.body);
+        let is_compressed = request.service == Service::FinalizedBlocks
+            && decode_blocks_request(&request.body).unwrap().1;
         let is_new_request = request.service == Service::Chain
             && matches!(body, Ok(ChainRequest::Payloads(_) | ChainRequest::PayloadPiece(_)));
         let (result, delay) = match behaviour {
             Behaviour::Legacy | Behaviour::Streaming { is_legacy: true, .. } if is_new_request => {
                 (Err(Refusal::InvalidRequest.into()), ROUND_TRIP)
             }
+            Behaviour::Legacy if is_compressed => (Err(Refusal::InvalidRequest.into()), ROUND_TRIP),
             Behaviour::ForgingLastPiece if matches!(body, Ok(ChainRequest::PayloadPiece(piece)) if piece.index == 9) =>
             {
                 let mut piece = result.unwrap().to_vec();
@@ -236,6 +241,8 @@ impl Network {
                 (Ok(items.as_ssz_bytes().into()), Duration::from_millis(950))
             }
         };
+        let result =
+            result.map(|it| if is_compressed { compress_blocks(&it).unwrap().into() } else { it });
         let remaining_bytes = result.as_ref().map_or(0, Bytes::len) as f64;
         self.request_count += 1;
         let mut transfer = Transfer {

@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cassowary_history::announcement::Announcement;
 use cassowary_history::backfill::{Inventory, ItemKind};
-use cassowary_history::checkpoint::{encode_checkpoint_piece, encode_validator_keys};
+use cassowary_history::checkpoint::{
+    encode_ancestors, encode_base_piece, encode_checkpoint_piece, encode_validator_keys,
+};
 use cassowary_history::messages::{
-    CheckpointHeader, CheckpointStatus, HistoryQuery, HistoryRequest, RESPONSE_OVERHEAD_BYTES,
-    encode_size_notice,
+    AncestorsRequest, CheckpointHeader, CheckpointStatus, HistoryQuery, HistoryRequest,
+    RESPONSE_OVERHEAD_BYTES, SpanOffer, encode_size_notice,
 };
 use cassowary_history::{
-    ChunkContents, ChunkRequest, PayloadRequest, PayloadResponse, RecordContents,
+    ChunkContents, ChunkRequest, PayloadRequest, PayloadResponse, RecordContents, compress_blocks,
+    decompress_blocks,
 };
 use cassowary_protocol::history::build_announcement;
 use cassowary_state::Anchor;
@@ -19,8 +22,8 @@ use cassowary_storage::{HistoryError, HistoryReader};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{PeerId, Refusal, Service};
 use cassowary_types::{
-    Decode, Encode, ExecutionPayload, ExecutionPayloadEnvelope, NetworkConfig,
-    SignedExecutionPayloadEnvelope, TreeHash,
+    Decode, Encode, ExecutionPayload, ExecutionPayloadEnvelope, NetworkConfig, SignedBeaconBlock,
+    SignedExecutionPayloadEnvelope, Slot, TreeHash,
 };
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -125,7 +128,8 @@ impl Forger {
         };
         if let HistoryQuery::Availability(_)
         | HistoryQuery::Inventory(_)
-        | HistoryQuery::CheckpointStatus(_) = request.query
+        | HistoryQuery::CheckpointStatus(_)
+        | HistoryQuery::SpanStatus(_) = request.query
         {
             return Reply::Correct(correct);
         }
@@ -194,8 +198,39 @@ impl Forger {
                 let keys = encode_validator_keys(self.anchor.state.get_registry(), *request);
                 keys.filter(|_| has_checkpoint(self.anchor.checkpoint)).map(Bytes::from)
             }
-            HistoryQuery::Header(_) | HistoryQuery::SpanStatus(_) | HistoryQuery::Ancestors(_) | HistoryQuery::BasePiece(_) => None,
+            HistoryQuery::SpanStatus(_) => {
+                behaviour.is_announced(ItemKind::StatePiece).then(|| {
+                    let status = (behaviour == Behaviour::ForgedCheckpoint)
+                        .then_some(CheckpointStatus::Ready);
+                    let offer =
+                        SpanOffer { status, stored_slots: (0, Slot::MAX), ..Default::default() };
+                    offer.as_ssz_bytes().into()
+                })
+            }
+            HistoryQuery::Ancestors(request) => self.read_ancestors(*request).map(Bytes::from),
+            HistoryQuery::BasePiece(request) => {
+                let piece = encode_base_piece(&self.anchor, request.index);
+                piece.filter(|_| has_checkpoint(request.checkpoint)).map(Bytes::from)
+            }
+            HistoryQuery::Header(_) => None,
         }
+    }
+
+    fn read_ancestors(&self, request: AncestorsRequest) -> Option<Vec<u8>> {
+        let slots = (0..=request.last_slot).rev().take(SLOTS_PER_CHUNK as usize);
+        encode_ancestors(request, slots.filter_map(|slot| self.reader.get_block(slot).ok()))
+    }
+
+    fn forge_ancestors(&mut self, correct: &[u8]) -> Option<Vec<u8>> {
+        let encoding = decompress_blocks(correct).ok()?;
+        let mut blocks = Vec::<SignedBeaconBlock>::from_ssz_bytes(&encoding).ok()?;
+        let index = self.random.random_range(0..blocks.len());
+        match self.random.random_range(0..3) {
+            0 => blocks[0].signature = blocks[0].message.body.randao_reveal,
+            1 => blocks[index].message.state_root = self.anchor.checkpoint.root,
+            _ => drop(blocks.remove(index)),
+        }
+        compress_blocks(&blocks.as_ssz_bytes()).ok()
     }
 
     fn forge_response(&mut self, query: &HistoryQuery, correct: &[u8]) -> Option<Vec<u8>> {
@@ -227,7 +262,12 @@ impl Forger {
                 envelopes.sort_by_key(|envelope| envelope.message.payload.slot);
                 Some(envelopes.as_ssz_bytes())
             }
-            HistoryQuery::ValidatorKeys(_) if behaviour == Behaviour::ForgedCheckpoint => {
+            HistoryQuery::Ancestors(_) if behaviour == Behaviour::ForgedCheckpoint => {
+                self.forge_ancestors(correct)
+            }
+            HistoryQuery::ValidatorKeys(_) | HistoryQuery::BasePiece(_)
+                if behaviour == Behaviour::ForgedCheckpoint =>
+            {
                 Some(self.flip_byte(correct.to_vec()))
             }
             HistoryQuery::CheckpointPiece(request) if behaviour == Behaviour::ForgedCheckpoint => {
