@@ -41,7 +41,7 @@ fn check_roots(
     Ok(())
 }
 
-/// Yields `Anchor::encode_without_keys` in parts, so that no buffer has the size of the state.
+/// Yields `Anchor::encode_omitting_keys` in parts, so that no buffer has the size of the state.
 pub struct AnchorEncoder {
     anchor: Anchor,
     parts: Vec<Part>,
@@ -50,9 +50,9 @@ pub struct AnchorEncoder {
 
 impl AnchorEncoder {
     /// It encodes each part once, to learn the length.
-    pub fn new(anchor: Anchor) -> Self {
+    pub fn new(anchor: Anchor, omitted: KeyCounts) -> Self {
         let (state, mut buffer) = (&anchor.state, Vec::new());
-        let parts = state.list_parts(state.get_genesis_key_counts());
+        let parts = state.list_parts(omitted);
         let measure_part = |part| {
             buffer.clear();
             state.encode_part(part, &mut buffer);

@@ -40,7 +40,9 @@ pub async fn get_checkpoint(
     let anchor = server.require_snapshot()?.finalized.clone();
     let retained_bytes = anchor.state.get_active_count() * RETAINED_BYTES_PER_VALIDATOR;
     let hash_encoding = move |_: &Server| {
-        let (encoder, mut hasher, mut length) = (AnchorEncoder::new(anchor), Sha256::new(), 0);
+        let omitted = anchor.state.get_genesis_key_counts();
+        let (encoder, mut hasher, mut length) =
+            (AnchorEncoder::new(anchor, omitted), Sha256::new(), 0);
         for part in (0..encoder.get_part_count()).map(|index| encoder.encode_part(index)) {
             hasher.update(&part);
             length += part.len();

@@ -15,7 +15,7 @@ use cassowary_types::{
 use super::imported_block::ImportedBlock;
 use super::limits::{
     MAX_PARALLEL_SLOTS, MAX_STORED_STATES_PER_INTERVAL, MIN_PARALLEL_BLOCK_COUNT,
-    STORED_STATE_INTERVAL,
+    STORED_STATE_INTERVAL, SYNC_STORED_STATE_INTERVAL,
 };
 use super::states::Origin;
 use super::surplus::Cost;
@@ -23,6 +23,14 @@ use super::{
     BlockImport, Chain, ChainEvent, IgnoreReason, ImportOutcome, InvalidReason, LookupError,
     SyncMode,
 };
+
+/// Returns whether forward sync will pass `state` and finalize a later stored one within seconds.
+fn is_soon_replaced(state: &BeaconState, current_slot: Slot) -> bool {
+    let (slot, finalized_epoch) = (state.get_slot(), state.get_finalized_checkpoint().epoch);
+    slot + 2 * STORED_STATE_INTERVAL < current_slot
+        && slot % SYNC_STORED_STATE_INTERVAL >= STORED_STATE_INTERVAL
+        && finalized_epoch + 2 >= state.get_epoch()
+}
 
 impl Chain {
     /// Returns the cached state that the chain `blocks` extends, if its first block is new.
@@ -253,7 +261,10 @@ impl Chain {
         }
         // `precompute` stores the states of the live chain; sync outruns it.
         let is_syncing = slot + SLOTS_PER_EPOCH < current_slot;
-        if is_syncing && self.is_stored_state_due(parent_root, slot) {
+        if is_syncing
+            && self.is_stored_state_due(parent_root, slot)
+            && !is_soon_replaced(&state, current_slot)
+        {
             match self.sync_mode {
                 SyncMode::Inline => self.store.add_state(root, &state)?,
                 SyncMode::Background { .. } => self.store.begin_state(root, state.clone())?,

@@ -40,6 +40,8 @@ pub const UNFOLDED_SLOTS: Slot = 512;
 
 /// Slots between the stored states of a branch, which bound the replay of a regeneration.
 pub const STORED_STATE_INTERVAL: Slot = 256;
+/// The same for a finalizing chain that forward sync is far behind. Only a restart replays those blocks.
+pub const SYNC_STORED_STATE_INTERVAL: Slot = 8 * STORED_STATE_INTERVAL;
 /// Blocks between two stored states that a start reads at once, to restore them without a replay.
 pub const MAX_STALLED_RUN_BLOCKS: usize = 2 * STORED_STATE_INTERVAL as usize;
 /// Imports stop storing states in an interval that has this many.

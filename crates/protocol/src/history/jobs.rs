@@ -283,9 +283,11 @@ impl JobContext {
                 .map(Bytes::from)
                 .ok_or(Refusal::Unavailable),
             Read::FinalizedBlocks { start_slot, max_count, is_compressed } => {
-                let blocks = self
+                let mut blocks = self
                     .read_finalized_blocks(start_slot, max_count)
                     .map_err(convert_to_refusal)?;
+                // A count of 0 only asks whether the node has the slot.
+                blocks.retain(|_| max_count > 0);
                 let encoding = blocks.as_ssz_bytes();
                 let response =
                     if is_compressed { compress_blocks(&encoding) } else { Ok(encoding) };

@@ -9,6 +9,7 @@ use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Decode, NetworkConfig, SignedBeaconBlock, Slot};
 
+use super::limits::MAX_AUTHENTICATED_BLOCKS_PER_JOB;
 use super::messages::Body;
 use crate::chain::Chain;
 
@@ -80,7 +81,7 @@ impl Authentication {
         if self.blocks.is_empty() || self.refused_count > 0 {
             self.lookahead = None;
         }
-        let bodies = bodies.skip(self.blocks.len());
+        let bodies = bodies.skip(self.blocks.len()).take(MAX_AUTHENTICATED_BLOCKS_PER_JOB);
         if !self.is_enabled
             || !self.job_queue.is_idle()
             || self.refused_count > 0

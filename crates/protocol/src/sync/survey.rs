@@ -1,20 +1,26 @@
 //! Finds the peers that serve the finalized blocks of a node that is far behind.
 //!
 //! Those blocks come one response after another, and most peers may have joined too late to have them. Each refusal
-//! would delay the next response by a round trip, so all peers are first asked for one block, at the same time.
+//! would delay the next response by a round trip, so all peers are first asked for an empty list, at the same time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cassowary_types::p2p::{FinalizedBlocksRequest, PeerId, Refusal, RequestError, RequestId};
+use cassowary_history::messages::encode_blocks_request;
+use cassowary_types::p2p::{
+    FinalizedBlocksRequest, PeerId, Refusal, RequestError, RequestId, Service,
+};
 use cassowary_types::{Epoch, Slot, Timestamp};
 
-use super::fetch_class::{Encoding, FetchRequest};
+use super::fetch_class::Encoding;
 use super::requester::Requester;
 use crate::import::Context;
 
 /// A peer is surveyed if its finality is this far ahead. Fewer epochs fit one response.
 pub const MIN_SURVEYED_EPOCHS: Epoch = 8;
+
+/// The zstd frame of an empty list fits.
+const MAX_ANSWER_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Answer {
@@ -35,7 +41,7 @@ impl SourceSurvey {
         self.answers.remove(&peer);
     }
 
-    /// Asks `peer` for the block at `start_slot`, unless it is known to serve or has been asked.
+    /// Asks whether `peer` has the block at `start_slot`, unless it is known to serve or has been asked.
     pub fn ask_peer(
         &mut self,
         (peer, start_slot): (PeerId, Slot),
@@ -43,15 +49,15 @@ impl SourceSurvey {
         context: &mut Context,
     ) {
         if self.answers.get(&peer).is_none_or(|answer| *answer == Answer::Refuses) {
-            let request = FinalizedBlocksRequest { start_slot, max_count: 1 };
-            let request =
-                FetchRequest::FinalizedBlocks(request).encode_request(Encoding::Compressed);
+            let body =
+                encode_blocks_request(FinalizedBlocksRequest { start_slot, max_count: 0 }, true);
+            let request = (Service::FinalizedBlocks, body, MAX_ANSWER_BYTES);
             let id = requester.send_request(peer, "survey", request, context);
             self.answers.insert(peer, Answer::Pending(id));
         }
     }
 
-    /// Returns whether the request `id` is a survey's. Its block is not needed, and so not verified.
+    /// Returns whether the request `id` is a survey's.
     pub fn handle_response(
         &mut self,
         (id, peer): (RequestId, PeerId),

@@ -108,7 +108,7 @@ impl SnapshotStore {
     /// Stores the finalized `anchor`, however near another snapshot is.
     pub fn write_snapshot(&self, anchor: &Anchor) -> Result<(), StorageError> {
         let file = self.disk.open_file(&get_file_name(anchor.checkpoint.epoch))?;
-        let encoder = AnchorEncoder::new(anchor.clone());
+        let encoder = AnchorEncoder::new(anchor.clone(), anchor.state.get_registry().get_counts());
         let parts = (0..encoder.get_part_count()).map(|index| encoder.encode_part(index));
         let (_, checksum) = write_stream(&*file, HEADER_BYTES as u64, parts)?;
         let header: Header = (SNAPSHOT_FORMAT_VERSION, self.genesis_block_root, checksum);
@@ -123,7 +123,7 @@ impl SnapshotStore {
         self.epochs.lock().range(..=epoch).next_back().copied()
     }
 
-    /// Reads the snapshot of `epoch`. Returns `None` if there is none, or if it was damaged. One that a
+    /// Reads the snapshot of `epoch`, with the `registry` of a later state. Returns `None` if there is none, or if it was damaged. One that a
     /// later release wrote is an error, and stays.
     pub fn load(
         &self,
