@@ -65,10 +65,10 @@ fn forged_ancestors_and_base_pieces_ban_their_sender_and_are_not_relayed() {
     let mut reasons = Vec::new();
     for seed in 0..12 {
         let mut network = Network::new(seed);
-        for behaviour in [Behaviour::FlippedByte, Behaviour::Silent, Behaviour::Trickle] {
+        for behaviour in [Behaviour::ForgedCheckpoint, Behaviour::Silent, Behaviour::Trickle] {
             network.add_hostile(behaviour, 0);
         }
-        (0..4).for_each(|count| _ = network.add_hostile(Behaviour::ForgedCheckpoint, count));
+        (0..6).for_each(|index| _ = network.add_hostile(Behaviour::FlippedByte, index / 4 * 9));
         network.add_holder();
         // `Network` fails the test if the second joiner bans the first.
         for epoch in [150, 140 + seed % 2 * 10] {

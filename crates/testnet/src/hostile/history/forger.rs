@@ -165,6 +165,8 @@ impl Forger {
     fn read_correct_response(&self, query: &HistoryQuery, max_bytes: usize) -> Option<Bytes> {
         let content_bytes = max_bytes.saturating_sub(RESPONSE_OVERHEAD_BYTES);
         let behaviour = self.options.behaviour;
+        let forges_bases =
+            matches!(behaviour, Behaviour::ForgedCheckpoint | Behaviour::FlippedByte);
         let has_checkpoint = |checkpoint| {
             behaviour == Behaviour::ForgedCheckpoint
                 || behaviour.is_announced(ItemKind::StatePiece)
@@ -200,18 +202,16 @@ impl Forger {
             }
             HistoryQuery::SpanStatus(_) => {
                 behaviour.is_announced(ItemKind::StatePiece).then(|| {
-                    let status = (behaviour == Behaviour::ForgedCheckpoint)
-                        .then_some(CheckpointStatus::Ready);
+                    let status = forges_bases.then_some(CheckpointStatus::Ready);
                     let offer =
                         SpanOffer { status, stored_slots: (0, Slot::MAX), ..Default::default() };
                     offer.as_ssz_bytes().into()
                 })
             }
             HistoryQuery::Ancestors(request) => self.read_ancestors(*request).map(Bytes::from),
-            HistoryQuery::BasePiece(request) => {
-                let piece = encode_base_piece(&self.anchor, request.index);
-                piece.filter(|_| has_checkpoint(request.checkpoint)).map(Bytes::from)
-            }
+            HistoryQuery::BasePiece(request) => encode_base_piece(&self.anchor, request.index)
+                .filter(|_| forges_bases)
+                .map(Bytes::from),
             HistoryQuery::Header(_) => None,
         }
     }
@@ -236,6 +236,7 @@ impl Forger {
     fn forge_response(&mut self, query: &HistoryQuery, correct: &[u8]) -> Option<Vec<u8>> {
         let behaviour = self.options.behaviour;
         match query {
+            HistoryQuery::Ancestors(_) => self.forge_ancestors(correct),
             _ if behaviour == Behaviour::FlippedByte => Some(self.flip_byte(correct.to_vec())),
             HistoryQuery::Chunk(request) | HistoryQuery::Records(request) => {
                 let chunk = self.forge_chunk(*request)?;
@@ -261,9 +262,6 @@ impl Forger {
                 envelopes.push(self.sign_excluded_payload(request)?);
                 envelopes.sort_by_key(|envelope| envelope.message.payload.slot);
                 Some(envelopes.as_ssz_bytes())
-            }
-            HistoryQuery::Ancestors(_) if behaviour == Behaviour::ForgedCheckpoint => {
-                self.forge_ancestors(correct)
             }
             HistoryQuery::ValidatorKeys(_) | HistoryQuery::BasePiece(_)
                 if behaviour == Behaviour::ForgedCheckpoint =>
