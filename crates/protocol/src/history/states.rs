@@ -7,7 +7,9 @@ use std::time::Duration;
 use cassowary_history::checkpoint::{CheckpointCache, SPAN_EPOCHS};
 use cassowary_history::messages::{CheckpointStatus, CheckpointStatusRequest};
 use cassowary_state::{Anchor, Registry};
-use cassowary_storage::{MAX_REPLAY_EPOCHS, SnapshotStore, get_first_served_epoch};
+use cassowary_storage::{
+    MAX_REPLAY_EPOCHS, RECENT_CHECKPOINT_EPOCHS, SnapshotStore, get_first_served_epoch,
+};
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::Refusal;
 use cassowary_types::{Checkpoint, Epoch, Root, Timestamp, get_start_slot};
@@ -16,7 +18,8 @@ use super::jobs::Task;
 use super::outbox::Outbox;
 use super::replay::{ReplayBase, ReplayResult};
 
-/// The pause after a replay, as a multiple of its duration. Replays use half of a core at most.
+/// The pause after a replay, as a multiple of its duration. The few recent bases have none, since a mass join
+/// needs several at once.
 const REPLAY_PAUSE_FACTOR: u32 = 1;
 /// The pause before a failed replay is repeated. Its blocks may be backfilled meanwhile.
 const REPLAY_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -137,6 +140,11 @@ impl ServedStates {
         self.get_status(request, now).ok()
     }
 
+    fn is_recent_base(&self, epoch: Epoch) -> bool {
+        let finalized_epoch = self.finalized.as_ref().map_or(0, |it| it.checkpoint.epoch);
+        epoch.is_multiple_of(SPAN_EPOCHS) && epoch + RECENT_CHECKPOINT_EPOCHS > finalized_epoch
+    }
+
     /// Returns the queued epoch to replay next. A base precedes the others, since all joiners of a span share it.
     fn select_queued_epoch(&self) -> Option<Epoch> {
         let get_rank =
@@ -177,7 +185,9 @@ impl ServedStates {
     pub fn handle_replayed(&mut self, result: ReplayResult, now: Timestamp) {
         let Some((checkpoint, start_time)) = self.replay.take() else { return };
         tracing::debug!(%checkpoint, duration = ?now.saturating_sub(start_time), "replayed a state");
-        self.next_replay_time = now + now.saturating_sub(start_time) * REPLAY_PAUSE_FACTOR;
+        if !self.is_recent_base(checkpoint.epoch) {
+            self.next_replay_time = now + now.saturating_sub(start_time) * REPLAY_PAUSE_FACTOR;
+        }
         self.retry_times.remove(&checkpoint.epoch);
         match result {
             ReplayResult::Finished(anchor) => self.cache.insert(anchor, now),
