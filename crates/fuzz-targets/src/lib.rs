@@ -45,7 +45,7 @@ pub const TARGETS: [(&str, Target); 29] = [
     ("nonces", nonces::check_relays),
     ("packed-payload", light_client::check_packed_payload),
     ("operations", operations::check_pool),
-    ("operations", ledger::check_operations),
+    ("ledger", ledger::check_operations),
     ("payloads", history_items::check_payloads),
     ("peers", peers::check_exchange),
     ("period", history_items::check_period),

@@ -18,6 +18,7 @@ pub enum Command {
         /// The node's API.
         #[arg(long = "api", value_name = "URL", default_value = "http://127.0.0.1:5052", value_parser = ApiClient::new)]
         node: ApiClient,
+        /// The file to write. A rename replaces it, so its directory must be writable.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },

@@ -54,6 +54,7 @@ pub struct Arguments {
     /// the option for several.
     #[arg(long = "public-keys", value_name = "FILE")]
     public_key_files: Vec<PathBuf>,
+    /// The slot duration in milliseconds.
     #[arg(long, default_value_t = 12_000)]
     slot_ms: u64,
     /// Start of slot 0, in seconds since the Unix epoch [default: --genesis-delay from now].

@@ -67,7 +67,8 @@ pub struct Arguments {
     #[arg(long, value_name = "URL", conflicts_with = "checkpoint_file", value_parser = ApiClient::new)]
     checkpoint_url: Option<ApiClient>,
     /// Reports and signs without signatures of more than half of the stake. Only for a network that
-    /// has lost that stake for good, and only on a right clock. After a reboot or a restore, the node also needs `keys accept-copy`.
+    /// has lost that stake permanently, and only with a correct clock. After a reboot or a restore, the node also
+    /// needs `keys accept-copy`.
     #[arg(long)]
     waive_evidence: bool,
     /// Continues from a checkpoint or data directory that is older than the trust period, for this start.
@@ -109,7 +110,8 @@ pub struct Arguments {
     /// served checkpoints. Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     block_retention: Option<Retention>,
-    /// The same for payloads. `auto` keeps 8,192 slots, and deletes older ones only once other nodes keep them.
+    /// Slots before the finalized checkpoint whose payloads are kept besides the share. A number deletes older ones
+    /// at once. `auto` keeps 8,192 slots, and deletes older ones only once other nodes keep them.
     /// Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     payload_retention: Option<Retention>,

@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, value_name = "ADDRESS")]
     listen: SocketAddr,
     /// A secret of at least 32 bytes that a node has too. Repeat it to give each node its own, so that
-    /// one node cannot pass for several.
+    /// one node cannot count as several.
     #[arg(long = "token-file", value_name = "FILE", required = true)]
     token_files: Vec<PathBuf>,
     /// The address of the status and the metrics, over HTTP.

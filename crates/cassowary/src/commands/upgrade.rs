@@ -16,6 +16,7 @@ pub enum Command {
     Schedule(ScheduleArguments),
     /// Prints the upgrades, with the digest that all operators must have.
     Show {
+        /// The network file, beside upgrades.toml.
         #[arg(long, value_name = "FILE")]
         network: PathBuf,
     },

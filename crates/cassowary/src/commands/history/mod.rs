@@ -29,11 +29,13 @@ pub enum Command {
         /// The data directory of a node that is not running.
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
+        /// The directory of the archive files.
         #[arg(long, value_name = "DIR")]
         output_dir: PathBuf,
+        /// The first period to export.
         #[arg(long, value_name = "PERIOD", default_value_t = 0)]
         first_period: Period,
-        /// [default: the last finished one]
+        /// The last period to export [default: the last finished one]
         #[arg(long, value_name = "PERIOD")]
         last_period: Option<Period>,
     },

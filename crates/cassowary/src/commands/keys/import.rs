@@ -34,7 +34,7 @@ pub struct Arguments {
     /// A file with the password of the keystores.
     #[arg(long, value_name = "FILE", requires = "keystores")]
     password_file: Option<PathBuf>,
-    /// What the keys have signed. Export it after their former client has stopped for good.
+    /// What the keys have signed. Export it after their former client has stopped permanently.
     #[arg(long, value_name = "FILE")]
     interchange: Option<PathBuf>,
     #[command(flatten)]

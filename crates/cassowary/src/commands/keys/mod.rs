@@ -55,10 +55,13 @@ pub struct GenerateArguments {
     /// Receives secret_keys.json and public_keys.json. It must be empty or absent.
     #[arg(long, value_name = "DIR")]
     output_dir: PathBuf,
+    /// The signature scheme of the network.
     #[arg(long, value_name = "stand-in|bls")]
     signatures: SignatureScheme,
+    /// The number of validator keys to generate.
     #[arg(long, value_name = "COUNT")]
     validators: usize,
+    /// The number of builder keys to generate.
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     builders: usize,
 }

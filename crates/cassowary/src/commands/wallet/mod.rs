@@ -88,8 +88,10 @@ pub enum OperationCommand {
     Transfer {
         #[command(flatten)]
         sender: Sender,
+        /// The recipient's public key.
         #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
         to: PublicKey,
+        /// The amount to send, without the fee.
         #[arg(long, value_name = "GWEI")]
         amount: Gwei,
     },
@@ -135,12 +137,14 @@ pub enum OperationCommand {
     TopUpBuilder {
         #[command(flatten)]
         sender: Sender,
+        /// The builder's index.
         #[arg(long, value_name = "INDEX")]
         builder: u64,
+        /// The amount to add.
         #[arg(long, value_name = "GWEI")]
         amount: Gwei,
     },
-    /// Names the owner of all validators or the builder in --key, once and for ever.
+    /// Names the owner of all validators or the builder in --key. The owner cannot be changed later.
     SetOwner {
         #[command(flatten)]
         connection: Connection,
