@@ -243,11 +243,17 @@ impl Schedule {
 /// Writes the text of `SCHEDULE_FILE`.
 impl std::fmt::Display for Schedule {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&toml::to_string(self).or(Err(std::fmt::Error))?)
+    }
+}
+
+impl Serialize for Schedule {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let file = ScheduleFile {
             first_archived_payload_slot: self.first_archived_payload_slot,
             upgrades: self.upgrades.to_vec(),
         };
-        formatter.write_str(&toml::to_string(&file).or(Err(std::fmt::Error))?)
+        file.serialize(serializer)
     }
 }
 

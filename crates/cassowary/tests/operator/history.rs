@@ -65,6 +65,15 @@ async fn count_items(workspace: &Workspace, data_directory: &str) -> String {
     output.lines().find(|line| line.starts_with("verified: ")).unwrap().into()
 }
 
+/// Creates the data directory `target` with the anchor of `source`, and none of its history.
+fn copy_anchor(workspace: &Workspace, source: &str, target: &str) {
+    let [source, target] = [source, target].map(|it| workspace.get_path(it).join("history"));
+    std::fs::create_dir_all(&target).unwrap();
+    for name in ["anchor-0", "anchor-1", "keys"] {
+        std::fs::copy(source.join(name), target.join(name)).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn import_of_an_export_restores_lost_history() {
     let workspace = Workspace::create().await;
@@ -78,18 +87,46 @@ async fn import_of_an_export_restores_lost_history() {
     let log = workspace.run_to_failure(&format!("{export} --first-period 1")).await;
     assert!(log.contains("period 1 has not ended"), "{log}");
 
-    let copy = workspace.get_path("copy/history");
-    std::fs::create_dir_all(&copy).unwrap();
-    for name in ["anchor-0", "anchor-1", "keys"] {
-        std::fs::copy(workspace.get_path(&source).join("history").join(name), copy.join(name))
-            .unwrap();
-    }
+    copy_anchor(&workspace, &source, "copy");
     std::fs::write(workspace.get_path("files/notes.history"), "not a period file").unwrap();
     let log = workspace.run_to_failure("history import --data-dir copy files").await;
     assert!(log.contains("notes.history: it does not start as a file of"), "{log}");
     assert!(count_items(&workspace, "copy").await.starts_with("verified: 32 chunks"));
     let import = "history import --data-dir copy files/period-00000.history";
     assert!(workspace.run_to_success(import).await.contains("added 0 chunks with blocks"));
+}
+
+#[tokio::test]
+async fn history_across_an_upgrade_is_verified_exported_and_imported() {
+    let workspace = Workspace::create().await;
+    let options = "--cache-dir cache --validators 64 --history-slots 16500 --upgrade-epoch 256";
+    let output = workspace.run_to_success(&format!("generate {options}")).await;
+    let generated = output.lines().find_map(|line| line.strip_prefix("directory: ")).unwrap();
+    let source = format!("{generated}/data");
+    assert!(count_items(&workspace, &source).await.starts_with("verified: 65 chunks"));
+
+    workspace
+        .run_to_success(&format!("history export --data-dir {source} --output-dir files"))
+        .await;
+    copy_anchor(&workspace, &source, "copy");
+    workspace.run_to_success("history import --data-dir copy files").await;
+    assert!(count_items(&workspace, "copy").await.starts_with("verified: 64 chunks"));
+
+    // The same network's file, from before the upgrade was scheduled.
+    let output = workspace
+        .run_to_success("generate --cache-dir old --validators 64 --history-slots 64")
+        .await;
+    let old = output.lines().find_map(|line| line.strip_prefix("directory: ")).unwrap();
+    let [old_path, path] =
+        [&format!("{old}/data"), "copy"].map(|it| workspace.get_path(it).join("history/keys"));
+    let bytes = std::fs::read(&path).unwrap();
+    std::fs::copy(old_path, &path).unwrap();
+    let log = workspace.run_to_failure("history verify --data-dir copy").await;
+    assert!(log.contains("the history file keys is invalid"), "{log}");
+    std::fs::write(path, bytes).unwrap();
+    let output =
+        workspace.run_to_success("history export --data-dir copy --output-dir again").await;
+    assert_eq!(output.matches("blocks of 32 of 32 chunks").count(), 2, "{output}");
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use cassowary_state::{Anchor, Registry};
 use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::merkle::{MerkleTree, merkleize, merkleize_containers};
 use cassowary_types::{
-    BeaconBlockHeader, FieldRoots, NetworkConfig, Period, PeriodSummary, Root, Slot,
+    BeaconBlockHeader, FieldRoots, NetworkConfig, Period, PeriodSummary, Root, Rules, Slot,
     SyncCommittees, SyncData, TreeHash, get_period,
 };
 
@@ -147,12 +147,18 @@ pub struct HistoryAnchor {
     data: Arc<AnchorData>,
     registry: Arc<Registry>,
     config: NetworkConfig,
+    rules: Rules,
 }
 
 impl HistoryAnchor {
     pub fn new(anchor: &Anchor, config: &NetworkConfig) -> Self {
         let registry = anchor.state.get_registry().clone();
-        Self::from_parts(Arc::new(AnchorData::new(anchor)), registry, config.clone())
+        Self::from_parts(
+            Arc::new(AnchorData::new(anchor)),
+            registry,
+            config.clone(),
+            *anchor.state.get_rules(),
+        )
     }
 
     /// Restores an anchor from its stored parts.
@@ -160,8 +166,9 @@ impl HistoryAnchor {
         data: Arc<AnchorData>,
         registry: Arc<Registry>,
         config: NetworkConfig,
+        rules: Rules,
     ) -> Self {
-        Self { data, registry, config }
+        Self { data, registry, config, rules }
     }
 
     pub fn get_data(&self) -> &Arc<AnchorData> {
@@ -174,6 +181,11 @@ impl HistoryAnchor {
 
     pub fn get_config(&self) -> &NetworkConfig {
         &self.config
+    }
+
+    /// Returns the rules of the state that has the registry.
+    pub fn get_rules(&self) -> Rules {
+        self.rules
     }
 
     /// Returns the slot of the anchor's block, the last slot of the newest chunk.

@@ -200,7 +200,8 @@ impl HistoryAnchor {
                 continue;
             }
             let key = self.get_registry().get_validator_key(block.message.proposer_index);
-            let key = *key.ok_or(VerifyError::Invalid("a proposer is not a validator"))?;
+            // The block is proven, so only the registry can be at fault.
+            let key = *key.ok_or(VerifyError::StaleRequest)?;
             sets.push(SignatureSet { key, message, signature: block.signature });
         }
         require(config.signature_scheme.verify_batch(&sets), "a proposer signature is invalid")

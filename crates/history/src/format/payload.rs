@@ -121,21 +121,17 @@ impl HistoryAnchor {
     ) -> Result<(), VerifyError> {
         let config = self.get_config();
         let mut batch = SignatureBatch::new_uncached(config.signature_scheme);
-        let are_fields_valid =
-            envelopes.zip(&commitments.0).all(|((envelope, hash), commitment)| {
-                let Commitment { block_root, proposer_index, bid } = commitment;
-                let signer = self.get_registry().get_bid_signer(bid.builder_index, *proposer_index);
-                let message =
-                    hash.and_then(|it| envelope.check_fields(it, *block_root, bid, config).ok());
-                message
-                    .zip(signer)
-                    .map(|(message, key)| batch.add([key], message, &envelope.signature))
-                    .is_some()
-            });
-        require(
-            are_fields_valid && batch.verify(),
-            "an envelope does not match its block's bid and builder",
-        )
+        let cause = "an envelope does not match its block's bid and builder";
+        for ((envelope, hash), commitment) in envelopes.zip(&commitments.0) {
+            let Commitment { block_root, proposer_index, bid } = commitment;
+            let key = self.get_registry().get_bid_signer(bid.builder_index, *proposer_index);
+            // The bid is proven, so only the registry can be at fault.
+            let key = key.ok_or(VerifyError::StaleRequest)?;
+            let message =
+                hash.and_then(|it| envelope.check_fields(it, *block_root, bid, config).ok());
+            batch.add([key], message.ok_or(VerifyError::Invalid(cause))?, &envelope.signature);
+        }
+        require(batch.verify(), cause)
     }
 
     /// Is `verify_payloads` for a response that may instead have the header of the first payload.

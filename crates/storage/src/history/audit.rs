@@ -28,7 +28,7 @@ pub struct AuditReport {
     /// Items, manifests and anchor copies that were damaged, missing or invalid. The items are
     /// invalidated, so the node fetches them again.
     pub failed_count: u64,
-    /// Items that the stored anchor cannot check until backfill has delivered others.
+    /// Items that the stored anchor cannot check until backfill has delivered others, or whose keys are not stored.
     pub unchecked_count: u64,
 }
 
@@ -151,19 +151,26 @@ impl Auditor<'_> {
             return Err(snapshot.invalidate_item(part, part.records));
         }
         let blocks_result = self.check_blocks(part);
-        snapshot.restore_records(part).and(blocks_result).map(|()| part.is_linked)
+        snapshot
+            .restore_records(part)
+            .and(blocks_result)
+            .map(|is_checked| is_checked && part.is_linked)
     }
 
-    fn check_blocks(&self, part: &Part) -> Result<(), HistoryError> {
-        let Some(location) = part.blocks.get_location() else { return Ok(()) };
+    fn check_blocks(&self, part: &Part) -> Result<bool, HistoryError> {
+        let Some(location) = part.blocks.get_location() else { return Ok(true) };
         let request = part.summary.get_request();
         let mut body = self.snapshot.read_item(request.get_period(), location)?;
         let row_table = body.split_off(part.get_body_length(location));
-        let is_valid = self.anchor.verify_local_chunk(request, body.into()).is_ok_and(|chunk| {
+        let result = self.anchor.verify_local_chunk(request, body.into());
+        if matches!(result, Err(VerifyError::StaleRequest)) {
+            return Ok(false);
+        }
+        let is_valid = result.is_ok_and(|chunk| {
             *chunk.get_summary() == part.summary
                 && chunk.get_row_table().as_ssz_bytes() == row_table
         });
-        is_valid.then_some(()).ok_or_else(|| self.snapshot.invalidate_item(part, part.blocks))
+        is_valid.then_some(true).ok_or_else(|| self.snapshot.invalidate_item(part, part.blocks))
     }
 
     fn check_period(
@@ -189,7 +196,7 @@ impl Auditor<'_> {
         let commitments = PayloadCommitments::new([(root, &outline)].into_iter());
         let result =
             self.anchor.verify_payloads(&commitments, encode_payload_response(&[envelope]));
-        if result.is_err() {
+        if matches!(result, Err(VerifyError::Invalid(_))) {
             self.snapshot.shared.payloads.retain(slot..slot + 1, |_, other| other != root)?;
         }
         self.apply_result(Item::Payload(slot), result)

@@ -1,11 +1,12 @@
-//! The network's configuration and public keys, which `history verify` needs besides the anchor. The file
-//! is a series of records, and grows with the registry.
+//! The network's configuration, schedule and public keys, which the offline commands need besides the anchor.
+//! The file is a series of records, and grows with the registry.
 
 use std::sync::Arc;
 
 use cassowary_history::{AnchorData, HistoryAnchor};
 use cassowary_state::{KeyList, Registry};
-use cassowary_types::{Decode, PublicKey};
+use cassowary_types::constants::RULES_SUMMARY_FIELD;
+use cassowary_types::{Decode, NetworkConfig, PublicKey, Rules, RulesSummary, Schedule, get_epoch};
 
 use super::metadata::Metadata;
 use crate::{Disk, DiskFile, StorageError};
@@ -15,7 +16,7 @@ const VALIDATOR_KEYS_PER_RECORD: usize = 8192;
 
 #[derive(Default, ssz_derive::Encode, ssz_derive::Decode)]
 struct KeysRecord {
-    /// Empty except in the first record.
+    /// Empty except in the first record: the configuration, and on a second line the schedule and the rules.
     config_json: Vec<u8>,
     validator_keys: Vec<PublicKey>,
     builder_keys: Vec<PublicKey>,
@@ -45,8 +46,22 @@ fn read_records(
     Ok(offset)
 }
 
-fn encode_config(anchor: &HistoryAnchor) -> Result<Vec<u8>, StorageError> {
-    Ok(serde_json::to_vec(anchor.get_config()).map_err(std::io::Error::other)?)
+fn encode_config(anchor: &HistoryAnchor) -> std::io::Result<Vec<u8>> {
+    let config = anchor.get_config();
+    let upgrades = serde_json::to_vec(&(&config.schedule, anchor.get_rules()))?;
+    Ok([serde_json::to_vec(config)?, upgrades].join(&b'\n'))
+}
+
+/// Returns the configuration and the rules at `data`, unless the stored schedule leads to other rules.
+fn decode_config(json: &[u8], data: &AnchorData) -> Option<(NetworkConfig, Rules)> {
+    let mut lines = json.split(|byte| *byte == b'\n');
+    let config = serde_json::from_slice(lines.next()?).ok()?;
+    // Release 0.5.3 has no upgrades, and writes no second line.
+    let upgrades = lines.next().map(serde_json::from_slice::<(Schedule, Rules)>);
+    let (schedule, rules) = upgrades.transpose().ok()?.unwrap_or_default();
+    let rules = schedule.advance_rules(rules, get_epoch(data.header.slot));
+    let summary = RulesSummary::unpack(data.get_field_roots()[RULES_SUMMARY_FIELD]);
+    summary.matches(&rules).then_some((NetworkConfig { schedule, ..config }, rules))
 }
 
 impl KeysFile {
@@ -129,14 +144,14 @@ pub fn restore_anchor(
         keys.validator_keys.extend(record.validator_keys);
         keys.builder_keys.extend(record.builder_keys);
     })?;
-    let config = serde_json::from_slice(&keys.config_json).ok();
+    let config = decode_config(&keys.config_json, &data);
     let registry = Registry::from_keys(keys.validator_keys, keys.builder_keys).ok();
     match config.zip(registry) {
-        Some((config, registry)) if length == file.get_length()? => {
-            Ok(HistoryAnchor::from_parts(data, Arc::new(registry), config))
+        Some(((config, rules), registry)) if length == file.get_length()? => {
+            Ok(HistoryAnchor::from_parts(data, Arc::new(registry), config, rules))
         }
         _ => Err(StorageError::Damaged(format!(
-            "the history file {KEYS_FILE} is invalid; the node rewrites it at its next start"
+            "the history file {KEYS_FILE} is invalid; the node rewrites it once it has caught up"
         ))),
     }
 }

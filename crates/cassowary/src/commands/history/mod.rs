@@ -96,7 +96,10 @@ fn verify_history(data_directory: &Path) -> anyhow::Result<()> {
         println!("verified slots: {} to {}", range.start(), range.end());
     }
     if report.unchecked_count > 0 {
-        println!("not checked: {} items that depend on missing history", report.unchecked_count);
+        println!(
+            "not checked: {} items that depend on missing history or keys",
+            report.unchecked_count
+        );
     }
     ensure!(
         report.failed_count == 0,

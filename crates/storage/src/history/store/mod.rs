@@ -124,18 +124,26 @@ impl HistoryStore {
 
     /// Stages the newer of the stored anchor and `anchor`, which has passed `check_anchor`.
     fn stage_anchor(&mut self, mut anchor: Arc<HistoryAnchor>) -> Result<(), StorageError> {
-        let disk = &*self.shared.disk;
-        let keys_file = match &mut self.keys_file {
-            Some(keys_file) => keys_file,
-            None => self.keys_file.insert(KeysFile::open(disk, self.metadata, &anchor)?),
-        };
-        keys_file.append(disk, self.metadata, &anchor)?;
+        // An older anchor can lack keys and upgrades that the stored history depends on.
+        if anchor.get_slot() >= self.staged.get_anchor_slot() {
+            let disk = &*self.shared.disk;
+            let keys_file = match &mut self.keys_file {
+                Some(keys_file) => keys_file,
+                None => self.keys_file.insert(KeysFile::open(disk, self.metadata, &anchor)?),
+            };
+            keys_file.append(disk, self.metadata, &anchor)?;
+        }
         self.finalized_slot = anchor.get_slot();
         match self.staged.anchor.clone().filter(|stored| stored.header.slot >= anchor.get_slot()) {
             Some(stored) => {
                 let (registry, config) =
                     (anchor.get_registry().clone(), anchor.get_config().clone());
-                anchor = Arc::new(HistoryAnchor::from_parts(stored, registry, config));
+                anchor = Arc::new(HistoryAnchor::from_parts(
+                    stored,
+                    registry,
+                    config,
+                    anchor.get_rules(),
+                ));
             }
             None => self.move_anchor(anchor.get_data().clone())?,
         }

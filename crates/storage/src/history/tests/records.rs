@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use cassowary_history::ChunkRequest;
 use cassowary_state::Registry;
+use cassowary_types::NetworkConfig;
 
 use super::keys::KeysFile;
 use super::*;
@@ -250,7 +251,8 @@ fn keys_file_grows_with_the_registry_and_is_replaced_if_it_differs() {
         let registry =
             Registry::from_keys(validator_keys[indices].to_vec(), builder_keys.clone()).unwrap();
         let (data, config) = (anchor.get_data().clone(), anchor.get_config().clone());
-        let anchor = HistoryAnchor::from_parts(data.clone(), Arc::new(registry), config);
+        let anchor =
+            HistoryAnchor::from_parts(data.clone(), Arc::new(registry), config, anchor.get_rules());
         KeysFile::open(&disk, metadata, &anchor).unwrap().append(&disk, metadata, &anchor).unwrap();
         let restored = keys::restore_anchor(&disk.copy_synced(), metadata, data).unwrap();
         assert_eq!(restored.get_registry().get_root(), anchor.get_registry().get_root());
@@ -258,4 +260,54 @@ fn keys_file_grows_with_the_registry_and_is_replaced_if_it_differs() {
         assert_eq!(bytes.starts_with(&previous_bytes), is_appended);
         previous_bytes = bytes;
     }
+}
+
+/// Returns the anchor of `slot` with only the first validator and no builder.
+fn get_anchor_without_keys(slot: Slot) -> HistoryAnchor {
+    let anchor = CHAIN.get_anchor(slot);
+    let validator_keys = anchor.get_registry().get_validator_keys().to_vec()[..1].to_vec();
+    let registry = Registry::from_keys(validator_keys, Vec::new()).unwrap();
+    HistoryAnchor::from_parts(
+        anchor.get_data().clone(),
+        registry.into(),
+        anchor.get_config().clone(),
+        anchor.get_rules(),
+    )
+}
+
+#[test]
+fn audit_deletes_nothing_after_an_interrupted_rewrite_of_the_keys_file() {
+    let disk = Arc::new(MemoryDisk::default());
+    CHAIN.archive(&mut CHAIN.open_store(disk.clone(), KEEP_ALL), 0, 700).unwrap();
+    let expected = audit_history(disk.clone()).unwrap();
+    let anchor = get_anchor_without_keys(700);
+    let metadata =
+        metadata::Metadata { genesis_block_root: anchor.get_config().genesis_block_root };
+    KeysFile::default().append(&*disk, metadata, &anchor).unwrap();
+
+    let report = audit_history(disk).unwrap();
+    assert_eq!((report.failed_count, report.chunk_count), (0, 0));
+    assert_eq!(
+        report.payload_count + report.unchecked_count,
+        expected.chunk_count + expected.payload_count
+    );
+    assert!(report.coverage.has_all_chunks());
+    assert_eq!(report.coverage.get_payload_ranges(), expected.coverage.get_payload_ranges());
+}
+
+#[test]
+fn older_anchor_does_not_replace_the_keys_file() {
+    let disk = Arc::new(MemoryDisk::default());
+    CHAIN.archive(&mut CHAIN.open_store(disk.clone(), KEEP_ALL), 0, 700).unwrap();
+    let expected_bytes = read_file(&disk, keys::KEYS_FILE);
+    let anchor = get_anchor_without_keys(0);
+    let config = NetworkConfig { boot_nodes: vec!["a:1".into()], ..anchor.get_config().clone() };
+    let anchor = HistoryAnchor::from_parts(
+        anchor.get_data().clone(),
+        anchor.get_registry().clone(),
+        config,
+        anchor.get_rules(),
+    );
+    CHAIN.open_store(disk.clone(), KEEP_ALL).set_anchor(anchor.into()).unwrap();
+    assert_eq!(read_file(&disk, keys::KEYS_FILE), expected_bytes);
 }
