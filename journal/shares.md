@@ -48,6 +48,20 @@ The scenarios of `scenarios/shares/` ran on a dev build, on a machine whose load
 | `full-disks` | Every slot in the first run | **Failed twice**: first on a least count that assumed no missed slot, then at load 250, where its 120 ms slots did not keep the heads equal |
 | `many-nodes`, 302 processes | Every slot, from both readers | **Failed**: both missed the limit to their head, and one banned an honest peer for an announcement without a base, which ede46553 changed |
 
+### On 300 processes
+
+One run each of a release build of ac09d29c, on 8 to 16 cores beside builds. All passed, and each reader got every finalized block and payload.
+
+| Scenario | Disturbance | Items read back |
+| --- | --- | --- |
+| `many-nodes` | Half of the nodes vanish, while 70 identities claim every segment | 15,342, by two readers |
+| `many-nodes-attacked` | Three regions vanish; a third of the identities claim every segment or pick seeds for one. The slowest read took 1.4 s | 7,737 |
+| `many-nodes-replaced` | 296 holders restart on empty disks, one by one | 8,046 |
+| `many-nodes-moved-stake` | Deposits raise 12 shares, and the 30 earlier holders leave | 8,795 |
+| `many-nodes-full-disks` | Every node reaches its reserve | 8,664 |
+
+Three earlier attempts were stopped by hand. Two ran at once and starved their launchers, which applied faults after the checker's windows for them. In the third, the default churn limit admitted only half of the deposits.
+
 ## Growth
 
 `follower_growth` at 300,000 validators gave 7.0 GB a year over 131,072 slots: 5.8 of payloads, in 8 segments, and 1.2 of records, blocks and the rest. The mean share has 6.4, so the mean is 7.6.

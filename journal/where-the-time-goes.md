@@ -10,6 +10,12 @@ One machine of 32 cores holds about 250 nodes with a million validators, and a b
 
 A run of 1,000 nodes comes first, to size the hosts and to find what would waste the large one.
 
+After the first large run, three questions are left that one machine cannot answer:
+
+- whether joiners that share a base state, and later turns for aggregators, remove the waits that it showed;
+- whether the busy load works when a payload takes four hops;
+- whether 200 and 400 ms hold under BLS at the brief's 6,000 processes.
+
 ## The table
 
 One run of `scenarios/production/full.toml` on an earlier rebase of 46032bfb's parent, with `recording.times`: 10,000 nodes on 250 virtual hosts of 8 cores, so five nodes share a core. The hosts share their
