@@ -54,10 +54,16 @@ impl Offer {
 impl BuilderMachine {
     pub(super) fn advance_round(&mut self, node: usize) {
         let (round_time, slot) = (self.find_passed_time(BID_TWELFTHS), self.get_current_slot() + 1);
+        let (monotonic, min_interval) =
+            (self.time.monotonic, self.get_config().get_slot_duration() / 6);
         loop {
             let state = &mut self.nodes[node];
             let Some(round) = &mut state.round else {
-                if round_time.is_some() && state.last_round_time != round_time {
+                if round_time.is_some()
+                    && state.last_round_time != round_time
+                    && monotonic >= state.earliest_round_time
+                {
+                    state.earliest_round_time = monotonic + min_interval;
                     let id =
                         self.outbox.send_request(node, Request::GetParents(slot), Purpose::Round);
                     state.last_round_time = round_time;

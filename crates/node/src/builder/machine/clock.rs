@@ -1,6 +1,6 @@
 //! Corrects a slow local clock by the arrival of blocks.
 //!
-//! A node that has a block claims that the block's slot has started. The builder follows the earliest
+//! A node that imports a block claims that the block's slot has started. The builder follows the earliest
 //! claim of its reachable nodes, so one honest node prevents an early reveal. Nodes that all lie gain
 //! nothing, since they can also drop a bid and invent its block.
 
@@ -16,11 +16,19 @@ const MAX_SAMPLE_COUNT: usize = 8;
 pub(super) struct NodeClock {
     /// The start of each block's slot, and the monotonic time of its arrival.
     samples: VecDeque<(Timestamp, Duration)>,
+    /// The start of the slot of the node's last block on this connection.
+    last_slot_start: Option<Timestamp>,
 }
 
 impl NodeClock {
+    /// Call it for each new connection, since the node can have restarted.
+    pub fn forget_last_block(&mut self) {
+        self.last_slot_start = None;
+    }
+
+    /// A connection's first block is no sample. A node serves genesis and its stored head whatever its clock shows.
     pub fn record_block(&mut self, slot_start: Timestamp, monotonic: Duration) {
-        if self.samples.front().is_none_or(|(newest_start, _)| *newest_start != slot_start) {
+        if self.last_slot_start.replace(slot_start).is_some_and(|last| last < slot_start) {
             self.samples.push_front((slot_start, monotonic));
             self.samples.truncate(MAX_SAMPLE_COUNT);
         }

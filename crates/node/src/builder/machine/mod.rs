@@ -64,6 +64,8 @@ struct NodeState {
     cache: BranchCache,
     round: Option<Round>,
     last_round_time: Option<Timestamp>,
+    /// On the monotonic clock. A round's result decides whether the node's time counts, and so can move `now`.
+    earliest_round_time: Duration,
     watch: BlockWatch,
     uplink: Uplink,
     record_fetch: RecordFetch,
@@ -202,7 +204,10 @@ impl BuilderMachine {
             Event::Response { id, result } => self.handle_response(id, result),
             Event::JobFinished { id, output } => self.handle_job_output(id, output),
             Event::Saved => self.ledger.confirm_save(),
-            Event::StreamOpened { node } => self.request_head(node),
+            Event::StreamOpened { node } => {
+                self.nodes[node].clock.forget_last_block();
+                self.request_head(node);
+            }
             Event::BlockAnnounced { node, slot, root, builder_index } => {
                 self.handle_announcement(node, slot, root, builder_index)
             }

@@ -79,10 +79,6 @@ impl BuilderMachine {
     }
 
     fn record_block_arrival(&mut self, node: usize, slot: Slot) {
-        // Nodes serve the genesis block before its slot starts, so it is no lower bound of the time.
-        if slot == 0 {
-            return;
-        }
         let slot_start = self.get_config().get_slot_start(slot);
         self.nodes[node].clock.record_block(slot_start, self.time.monotonic);
         self.set_time(self.time);

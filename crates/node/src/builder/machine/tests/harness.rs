@@ -49,6 +49,7 @@ pub struct Harness {
     pub key_times: BTreeMap<Slot, Timestamp>,
     pub are_records_gone: bool,
     pub record_request_count: usize,
+    pub refused_round_count: usize,
     servers: Vec<Server>,
     stored_progress: Progress,
     running_save: Option<Progress>,
@@ -89,6 +90,7 @@ impl Harness {
             key_times: BTreeMap::new(),
             are_records_gone: false,
             record_request_count: 0,
+            refused_round_count: 0,
             servers: servers.to_vec(),
             stored_progress: Progress::default(),
             running_save: None,
@@ -147,7 +149,7 @@ impl Harness {
         BidParent { parent_block_root: head.tree_hash_root(), parent_payload_hash: hash }
     }
 
-    fn announce_block(&mut self, node: usize, block: &BeaconBlock) {
+    pub fn announce_block(&mut self, node: usize, block: &BeaconBlock) {
         let (slot, root, builder_index) =
             (block.slot, block.tree_hash_root(), block.get_bid().builder_index);
         self.events.push((self.now, Event::BlockAnnounced { node, slot, root, builder_index }));
@@ -196,6 +198,12 @@ impl Harness {
         };
         let summarize_block = |block| Response::Block(BlockSummary::new(block));
         let response = match request {
+            Request::GetParents(slot)
+                if slot > self.machine.get_config().get_slot_at(self.now) + 1 =>
+            {
+                self.refused_round_count += 1;
+                None
+            }
             Request::GetParents(_) => {
                 Some(Response::Parents(vec![self.get_head_branch()], Some(self.terms)))
             }

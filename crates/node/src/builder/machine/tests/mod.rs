@@ -68,6 +68,24 @@ fn genesis_block_does_not_advance_the_clock_before_genesis() {
 }
 
 #[test]
+fn stored_head_of_a_later_slot_does_not_advance_the_clock() {
+    let mut harness = start_publisher(&[Honest], 3, 10);
+    harness.blocks[0].slot = 3;
+    harness.run_until(0.99);
+    assert_eq!(harness.refused_round_count, 0);
+    assert_eq!(Vec::from_iter(harness.bids.iter().map(|bid| bid.message.slot)), [1]);
+}
+
+#[test]
+fn node_that_announces_a_block_ahead_of_its_own_clock_gets_few_requests() {
+    let mut harness = start_publisher(&[Honest], 3, 10);
+    harness.run_until(0.02);
+    harness.announce_block(0, &cassowary_types::BeaconBlock { slot: 9, ..Default::default() });
+    harness.run_until(4.0);
+    assert!((1..=8).contains(&harness.refused_round_count), "{}", harness.refused_round_count);
+}
+
+#[test]
 fn node_that_invents_early_blocks_does_not_advance_a_reveal() {
     let mut harness = start_publisher(&[Early, Honest], 3, 10);
     harness.run_until(4.0);
