@@ -69,7 +69,7 @@ pub const MIN_PARALLEL_BLOCK_COUNT: usize = 8;
 /// Bounds the post-states that wait for their import, and the work that an invalid block wastes.
 pub const MAX_PARALLEL_SLOTS: Slot = 160;
 
-/// The *fork budget* bounds the work for blocks and votes that no peer's head and no weight of votes calls for.
+/// The *fork budget* bounds the work for blocks and replays that no peer's head and no weight of votes calls for.
 /// Its unit is a replayed slot, about 0.5 ms. Gossip may use only the upper half, so that fetches keep up with it.
 pub const MAX_FORK_BUDGET_SLOTS: Slot = 4096;
 /// Less than half of what a follower needs for a slot.
@@ -78,8 +78,6 @@ pub const FORK_BUDGET_SLOTS_PER_SLOT: Slot = 32;
 pub const FORK_BLOCK_SLOTS: Slot = 16;
 /// With less in the budget, a peer's other leaves are not fetched.
 pub const MIN_FORK_FETCH_SLOTS: Slot = 4 * FORK_BLOCK_SLOTS;
-/// What a relayed vote is charged unless it is usual or dense. Repair spreads those that each node has taken.
-pub const UNUSUAL_VOTE_SLOTS: Slot = 8;
 /// Of a usual vote, and of its block at that time unless that was the head.
 pub const MAX_USUAL_VOTE_AGE_SLOTS: Slot = 4;
 /// A dense vote has at least the committee divided by this, which is a quarter of a subnet.

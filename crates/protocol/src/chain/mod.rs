@@ -61,6 +61,7 @@ use self::states::States;
 pub use self::stored_finality::{SignatureVerifier, recover_finality};
 pub use self::subnets::Subnets;
 use self::surplus::SurplusTokenBucket;
+pub(crate) use self::surplus::TokenBucket;
 use self::tree::BlockTree;
 
 /// After a `StorageError`, drop the chain: only what `get_snapshot` returned earlier is valid.

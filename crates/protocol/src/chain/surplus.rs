@@ -8,7 +8,7 @@ use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{AttestationData, BeaconBlockHeader, Root, Slot, get_epoch};
 
 use super::limits::*;
-use super::{Chain, IgnoreReason, LookupError, Origin};
+use super::{Chain, IgnoreReason, Origin};
 
 /// A token bucket that is refilled by the slots of the clock. The default value is full.
 #[derive(Debug, Default)]
@@ -126,11 +126,5 @@ impl Chain {
         let result = work(self);
         self.states.is_fork_work = false;
         result
-    }
-
-    /// Charges the signature check of a vote that is neither usual nor dense.
-    pub(crate) fn charge_unusual_vote(&mut self) -> Result<(), LookupError> {
-        self.run_with_fork_budget(true, |it| it.states.charge(Origin::Gossip, UNUSUAL_VOTE_SLOTS))
-            .map(drop)
     }
 }

@@ -114,6 +114,11 @@ impl VoteVerifier {
         self.claims.is_some()
     }
 
+    /// Returns the size of the batch, if `collect_claims` is running.
+    pub fn count_claims(&self) -> Option<usize> {
+        self.claims.as_ref().map(Vec::len)
+    }
+
     fn find_result(&mut self, chain: &Chain, id: Root) -> Option<bool> {
         let SignatureResults { batch, indices } = self.results.as_mut()?;
         Some(batch.verify_claim(chain.get_registry(), *indices.get(&id)?))

@@ -20,6 +20,10 @@ pub const MAX_BYTES_PER_SIGNER: usize = 16;
 pub const OVERFLOW_PAGE_BYTES: usize = 16 * 1024;
 /// Pages of one slot's overflow votes in one response to a peer.
 pub const MAX_REPAIR_PAGE_COUNT: usize = 128;
+/// The burst of relayed aggregates that are neither usual nor dense. A heal or a mass restart causes a few for each
+/// subnet and slot. Muting tolerates twice as many from a peer whose budget is fuller.
+pub const MAX_UNUSUAL_VOTE_COUNT: u64 = 1024;
+pub const UNUSUAL_VOTES_PER_SLOT: u64 = 16;
 /// The two sides of a conflict.
 pub const MAX_FORWARDED_VOTES: usize = 2;
 /// Age, from the view slot, at which a slot's aggregates are merged.

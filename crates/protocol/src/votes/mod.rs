@@ -48,7 +48,7 @@ pub use self::bids::BidParent;
 use self::bids::BidPool;
 use self::limits::{
     COMPACTION_AGE_SLOTS, EVIDENCE_EPOCHS, MAX_EVIDENCE_SEARCHES, MAX_PROPOSAL_INPUT_AGE_SLOTS,
-    MAX_SUBNET_VOTE_AGE_SLOTS,
+    MAX_SUBNET_VOTE_AGE_SLOTS, MAX_UNUSUAL_VOTE_COUNT, UNUSUAL_VOTES_PER_SLOT,
 };
 pub(crate) use self::limits::{MAX_SIGNATURE_BATCH_COUNT, MIN_SIGNATURE_BATCH_COUNT};
 pub use self::local_signatures::DutyMessage;
@@ -68,7 +68,7 @@ use self::slasher::{Slasher, find_evidence};
 use self::slashings::SlashingPool;
 use self::subnet::{SubnetPool, SubnetVote};
 use self::verify::{VoteContexts, check_due, read_aggregate};
-use crate::chain::{Chain, Origin};
+use crate::chain::{Chain, Origin, TokenBucket};
 use crate::operations::Operations;
 
 #[derive(Debug, Default)]
@@ -95,9 +95,10 @@ pub struct Pools {
     digest_finalized: Checkpoint,
     /// The number of distinct votes ever added.
     vote_count: u64,
-    /// Set it while messages from the relay are handled. Their unusual votes draw on the fork budget. Repair
+    /// Set it while messages from the relay are handled. Their unusual votes draw on `unusual_votes`. Repair
     /// has no such limit, so every node gets the votes that one has taken.
     pub(crate) is_relayed: bool,
+    unusual_votes: TokenBucket<MAX_UNUSUAL_VOTE_COUNT, UNUSUAL_VOTES_PER_SLOT>,
 }
 
 impl Pools {
@@ -263,9 +264,14 @@ impl Pools {
         ignore_unless(!new_signers.is_empty())?;
         let is_usual = is_usual && insertion.as_ref().is_some_and(|it| it.is_forwarded);
         if is_relayed && !is_usual && !chain.is_dense_vote(new_signers.count_members()) {
-            // It stays out of a batch, which would verify it before the charge.
-            ignore_unless(!self.verifier.is_collecting())?;
-            check_limit(chain.charge_unusual_vote().is_ok(), "fork_budget")?;
+            let remaining_count = self.unusual_votes.count_remaining();
+            // A batch is verified before its votes are charged.
+            if let Some(claim_count) = self.verifier.count_claims() {
+                ignore_unless(remaining_count > claim_count as u64)?;
+            } else {
+                check_limit(remaining_count > 0, "unusual_votes")?;
+                self.unusual_votes.charge(1);
+            }
         }
         let is_signed = verified_shuffling_id == Some(context.shuffling.get_id())
             || self.verifier.check_signature(chain, &committee, context.signing_root, &aggregate);
@@ -372,6 +378,7 @@ impl Pools {
             return;
         }
         self.view_slot = view_slot;
+        self.unusual_votes.refill_until(view_slot);
         let first_counted_slot = self.get_first_counted_slot();
         let first_evidence_epoch = self.get_first_evidence_epoch();
         self.attestations.prune(get_start_slot(first_evidence_epoch));

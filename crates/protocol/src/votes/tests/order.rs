@@ -388,7 +388,7 @@ fn expired_votes_count_equally_after_pruning_lowers_the_view_slot() {
 
 #[test]
 fn relayed_votes_for_old_blocks_are_budgeted_and_repair_delivers_the_others() {
-    let (mut nodes, _, data) = create_nodes_without_payloads();
+    let (mut nodes, blocks, data) = create_nodes_without_payloads();
     let mut relay_votes = |index: usize, data, positions: std::ops::Range<usize>, length: usize| {
         let node = &mut nodes[index];
         node.pools.is_relayed = true;
@@ -397,11 +397,14 @@ fn relayed_votes_for_old_blocks_are_budgeted_and_repair_delivers_the_others() {
         node.pools.is_relayed = false;
         count
     };
-    assert_eq!(relay_votes(0, data[2], 0..100, 1), 16);
-    assert_eq!(relay_votes(1, data[2], 100..200, 1), 16);
+    // The burst of a heal passes, and a flood does not.
+    assert_eq!(relay_votes(1, data[2], 1100..1400, 1), 300);
+    assert_eq!(relay_votes(0, data[2], 0..1100, 1), 1024);
     // Dense votes for that block, and single ones for the head, are free.
-    assert_eq!(relay_votes(0, data[2], 200..1000, 8), 100);
-    assert_eq!(relay_votes(0, data[78], 1000..1100, 1), 100);
+    assert_eq!(relay_votes(0, data[2], 1400..1800, 8), 50);
+    assert_eq!(relay_votes(0, data[78], 1800..1900, 1), 100);
+    // The votes have left the budget that a relayed block needs for its parent's state.
+    nodes[0].chain.get_state_within_budget(blocks[10].root, 0).unwrap();
     exchange_votes(&mut nodes, 42);
     assert_equal_views(&mut nodes, "after the repair");
 }
