@@ -375,35 +375,6 @@ fn minority_whose_clock_lags_by_over_an_epoch_since_the_launch_stops_no_node() {
     }
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    /// Without majority votes of others, nothing signed shows which clock is wrong.
-    #[test]
-    #[should_panic(expected = "the validators are locked out")]
-    fn clock_that_drifts_ahead_with_over_half_of_the_stake_locks_no_validator_out() {
-        check_votes_after_clock_drift(&[60, 40]);
-    }
-
-    /// Host 1 relays the majority's blocks 50 slots late, so host 2 has the inputs of a node with a fast clock.
-    #[test]
-    #[should_panic(expected = "the node has stopped")]
-    fn only_peer_with_a_slow_clock_does_not_stop_a_current_node() {
-        let mut network = Network::before_genesis(&[85, 0, 15]);
-        network.hosts[2].side = 1;
-        network.run_slots(2);
-        network.hosts[1].clock_offset_slots = -50;
-        network.run_slots(80);
-        assert!(network.get_node(2).get_snapshot().is_some());
-        for side in [0, 1].repeat(24) {
-            network.hosts[1].side = side;
-            network.run_steps(if side == 0 { 3 } else { 9 });
-        }
-        assert_ne!(network.get_state_name(2), "clock_mismatch", "the node has stopped");
-    }
-}
-
 #[test]
 fn node_whose_clock_was_set_back_since_its_marker_counts_no_stored_votes() {
     crate::select_version_1();

@@ -1,6 +1,8 @@
 //! The limits of `docs/promises.md`. Each test makes two runs that give a node identical inputs. The node must
 //! continue in the first, and the same behaviour breaks a promise in the second.
 
+use cassowary_storage::KeyStore;
+
 use crate::copies::lose_finality_of_a_follower;
 use crate::network::{Directories, Network, select_version_1};
 use crate::nonces::replay_gossip;
@@ -153,4 +155,91 @@ fn replay_under_version_1_equals_a_start_at_the_earlier_time() {
     assert_equal_inputs((&delayed, 0), (&replayed, 0));
     assert_eq!([&delayed, &replayed].map(|network| get_first_report(network, 0).0), [20; 2]);
     assert!(replayed.get_snapshot(2).head.slot > 60);
+}
+
+/// Without the waiver, the node waits in both runs.
+#[test]
+fn loss_of_half_of_the_stake_equals_a_restart_in_a_partition() {
+    let run_network = |is_majority_running: bool, is_evidence_waived| {
+        let mut network = Network::new(&[40, 60]);
+        network.run_slots(10);
+        network.stop_node(0);
+        if !is_majority_running {
+            network.stop_node(1);
+        }
+        network.run_slots(130);
+        let host = &mut network.hosts[0];
+        (host.side, host.options.is_evidence_waived) = (1, is_evidence_waived);
+        let directories = host.directories.clone();
+        start_recording(&mut network, 0, directories);
+        network.run_slots(40);
+        network
+    };
+    for is_evidence_waived in [false, true] {
+        let [lost, partitioned] = [false, true].map(|it| run_network(it, is_evidence_waived));
+        assert_equal_inputs((&lost, 0), (&partitioned, 0));
+        assert_eq!(has_voted(&lost, 0), is_evidence_waived);
+        let first_snapshot = partitioned.hosts[0].first_snapshot.as_ref();
+        let first_epoch = first_snapshot.map(|it| it.finalized.checkpoint.epoch);
+        assert_eq!(first_epoch, is_evidence_waived.then_some(0));
+        assert!(partitioned.hosts[1].first_snapshot.is_some() && has_voted(&partitioned, 1));
+        assert!(partitioned.get_snapshot(1).head.slot > 140);
+    }
+}
+
+/// Either host 0's clock gains half a slot in each slot, or host 1's loses as much. Both are then corrected.
+#[test]
+fn fast_clock_of_the_majority_equals_slow_clocks_of_the_rest() {
+    let [mut right, mut fast] = [true, false].map(|is_clock_right| {
+        let mut network = Network::before_genesis(&[60, 40]);
+        network.hosts.iter_mut().for_each(|host| host.is_boot_clock_offset = true);
+        network.hosts[0].inputs = Some(Vec::new());
+        for _ in 0..160 {
+            network.hosts[0].clock_offset_s += 6;
+            network.shift_real_time(if is_clock_right { 6 } else { 0 });
+            network.run_slots(1);
+        }
+        network
+    });
+    assert_equal_inputs((&right, 0), (&fast, 0));
+    assert_eq!([&right, &fast].map(|network| network.hosts[0].clock_offset_s), [0, 80 * 12]);
+    let has_voted = [&mut right, &mut fast].map(|network| {
+        network.hosts.iter_mut().for_each(|host| host.clock_offset_s = 0);
+        network.hosts[0].published.clear();
+        network.run_slots(32);
+        has_voted(network, 0)
+    });
+    assert_eq!(has_voted, [true, false]);
+}
+
+/// Host 1's clock is 50 slots ahead of its only peer's. Either that is a lead, or the real majority is host 2, and
+/// the peer only repeats its messages 50 slots later.
+#[test]
+fn majority_relayed_late_by_all_peers_equals_a_fast_clock() {
+    let [relayed, fast] = [false, true].map(|is_clock_fast| {
+        let mut network = Network::before_genesis(&[85, 15, 0]);
+        network.hosts.iter_mut().for_each(|host| host.is_boot_clock_offset = true);
+        network.hosts[0].clock_offset_slots = -50;
+        (network.hosts[1].side, network.hosts[1].inputs) = (1, Some(Vec::new()));
+        (network.hosts[2].side, network.hosts[2].keys) = (2, network.hosts[0].keys.clone());
+        let directories = Directories::default();
+        let keys = network.hosts[2].keys.clone();
+        KeyStore::create(&*directories.keys, &network.config, keys, 0).unwrap();
+        network.hosts[2].markers = Default::default();
+        network.restore_node(2, directories);
+        if is_clock_fast {
+            network.stop_node(2);
+            network.shift_real_time(-50 * 12);
+        }
+        network.run_slots(54);
+        network.hosts[1].side = 0;
+        network.run_slots(24);
+        network
+    });
+    assert_equal_inputs((&relayed, 1), (&fast, 1));
+    let [late_votes, real_votes] = [0, 2].map(|index| &relayed.hosts[index].ptc_votes);
+    assert!(late_votes.len() > 10 && real_votes.starts_with(late_votes));
+    assert_eq!([&relayed, &fast].map(|network| network.get_state_name(1)), ["clock_mismatch"; 2]);
+    // Each vote under the fast clock locks its validators out until the real time reaches it.
+    assert!(fast.hosts[1].votes.iter().any(|(data, _)| data.slot > fast.get_slot()));
 }

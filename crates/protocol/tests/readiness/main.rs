@@ -387,17 +387,3 @@ fn presence_requests_cost_one_round_in_a_slot() {
     };
     assert_eq!([0, 1, 100].map(&mut count_messages), [0, 2, 2]);
 }
-
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    /// The same inputs reach a restored snapshot that is cut off, which must stay silent.
-    #[test]
-    #[should_panic(expected = "the remaining stake never signs")]
-    fn network_resumes_after_an_outage_that_ends_over_half_of_its_stake() {
-        let mut network = create_network_after_outage(2);
-        network.run_slots(96);
-        assert!(has_voted(&network, 0), "the remaining stake never signs");
-    }
-}

@@ -239,6 +239,12 @@ impl Network {
         Duration::from_secs(self.time.as_secs().saturating_add_signed(offset_s))
     }
 
+    /// Advances the real time by `seconds`, and no host's clock.
+    pub fn shift_real_time(&mut self, seconds: i64) {
+        self.time = Duration::from_secs(self.time.as_secs().saturating_add_signed(seconds));
+        self.hosts.iter_mut().for_each(|host| host.clock_offset_s -= seconds);
+    }
+
     pub fn get_node(&self, index: usize) -> &Node {
         self.hosts[index].node.as_ref().unwrap()
     }
