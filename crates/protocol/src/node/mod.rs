@@ -138,13 +138,13 @@ impl Node {
 
     /// Returns what the node may report, as of the last `update_head`: nothing while it waits.
     pub fn get_snapshot(&self) -> Option<Arc<ChainSnapshot>> {
-        let is_trusted = self.rules.find_wait_reason(self.get_chain()).is_none();
+        let is_trusted = self.rules.is_trusted(self.get_chain());
         (is_trusted && self.readiness.may_report()).then(|| self.importer.chain.get_snapshot())
     }
 
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
     pub fn get_readiness(&self) -> Readiness {
-        self.rules.limit_readiness(self.get_chain(), self.readiness.get_readiness())
+        self.rules.limit_readiness(self.get_chain(), &self.readiness)
     }
 
     /// Returns how many of the node's validators are not signing, and why.
@@ -380,12 +380,18 @@ impl Node {
         let floor = self.readiness.record.get_finality_floor();
         check_descent(self.get_chain().get_finalized_anchor(), &[floor], |_| None)?;
         self.readiness.signer_quorum_slot = self.duties.get_quorum_start_slot();
+        self.readiness.has_other_rules = self.rules.find_other_rules(self.get_chain()).is_some();
         let answer = self.readiness.update_phase(
             &mut self.importer,
             self.duties.get_keys(),
             &mut self.sync,
         )?;
-        let answer = answer.filter(|_| self.rules.record_current(&self.importer.chain));
+        if answer.is_some() {
+            self.rules.record_current(&self.importer.chain);
+        }
+        let answer = answer.filter(|_| {
+            !self.rules.is_expired() && !self.readiness.awaits_majority(self.get_chain())
+        });
         let reason = match self.readiness.get_readiness() {
             Readiness::Waiting { reason, .. } => Some(reason),
             _ => None,

@@ -9,12 +9,11 @@ use cassowary_types::{
     get_start_slot, iter_set_bits,
 };
 
+use crate::readiness::ReadinessMachine;
 use crate::{Chain, ProtocolError, Readiness, WaitReason};
 
 /// Each costs about 2 ms under BLS, and any node can send one.
 const MAX_SIGNATURE_CHECKS_PER_SLOT: usize = 4;
-/// Seats that under two thirds of the stake are four standard deviations from holding.
-const DECISIVE_SEAT_COUNT: usize = SYNC_COMMITTEE_SIZE * 3 / 4;
 
 #[derive(Debug, Default)]
 pub(super) struct RulesMonitor {
@@ -26,8 +25,8 @@ pub(super) struct RulesMonitor {
     expiry: Option<TrustExpired>,
     /// The period of the `SignedRules` that this node offers.
     signed_period: Period,
-    /// The fields of `WaitReason::OtherRules`.
-    other_rules: Option<(Slot, bool)>,
+    /// The slot of `WaitReason::OtherRules`.
+    other_rules_slot: Option<Slot>,
     signature_checks: (Slot, usize),
 }
 
@@ -88,39 +87,40 @@ impl RulesMonitor {
         }
     }
 
-    /// Renews the trust of a node that has caught up, unless it must wait. Returns whether it may sign.
-    pub fn record_current(&mut self, chain: &Chain) -> bool {
-        let reason = self.find_wait_reason(chain);
-        let current_epoch = self.epoch.filter(|_| reason.is_none());
+    /// Renews the trust of a node that has caught up, unless it must wait.
+    pub fn record_current(&mut self, chain: &Chain) {
+        let current_epoch = self.epoch.filter(|_| self.is_trusted(chain));
         self.trusted_epoch = self.trusted_epoch.max(current_epoch.unwrap_or(0));
-        reason.is_none_or(WaitReason::allows_signing)
     }
 
-    /// Returns `readiness`, unless `find_wait_reason` overrides it.
-    pub fn limit_readiness(&self, chain: &Chain, readiness: Readiness) -> Readiness {
-        let Some(mut reason) = self.find_wait_reason(chain) else { return readiness };
-        if let (WaitReason::OtherRules { may_sign, .. }, Readiness::Waiting { reason: own, .. }) =
-            (&mut reason, readiness)
-        {
-            *may_sign &= own.allows_signing();
-        }
+    /// Returns whether the node may report, as far as its rules and its trust period go.
+    pub fn is_trusted(&self, chain: &Chain) -> bool {
+        !self.is_expired() && self.find_other_rules(chain).is_none()
+    }
+
+    /// Returns the readiness of `machine` if `is_trusted`, and otherwise why the node does not report.
+    pub fn limit_readiness(&self, chain: &Chain, machine: &ReadinessMachine) -> Readiness {
+        let readiness = machine.get_readiness();
+        let reason = match (self.expiry, self.find_other_rules(chain)) {
+            (Some(TrustExpired { expiry_epoch, .. }), _) => {
+                WaitReason::TrustExpired { expiry_epoch }
+            }
+            (None, Some(slot)) => {
+                let is_silent = matches!(readiness, Readiness::Waiting { reason, .. } if !reason.allows_signing());
+                WaitReason::OtherRules {
+                    slot,
+                    may_sign: !is_silent && !machine.awaits_majority(chain),
+                }
+            }
+            (None, None) => return readiness,
+        };
         Readiness::Waiting { reason, stake: Default::default() }
     }
 
-    /// Returns why the node does not report, whatever else it has seen.
-    pub fn find_wait_reason(&self, chain: &Chain) -> Option<WaitReason> {
-        Some(match self.expiry {
-            Some(TrustExpired { expiry_epoch, .. }) => WaitReason::TrustExpired { expiry_epoch },
-            None => {
-                let (slot, may_sign) = self.find_other_rules(chain)?;
-                WaitReason::OtherRules { slot, may_sign }
-            }
-        })
-    }
-
-    /// The node's own later finality refutes them.
-    fn find_other_rules(&self, chain: &Chain) -> Option<(Slot, bool)> {
-        self.other_rules.filter(|(slot, _)| *slot > get_start_slot(chain.get_finalized().epoch))
+    /// Returns the slot of a header with other rules that a majority has signed. The node's own later finality
+    /// refutes it.
+    pub fn find_other_rules(&self, chain: &Chain) -> Option<Slot> {
+        self.other_rules_slot.filter(|slot| *slot > get_start_slot(chain.get_finalized().epoch))
     }
 
     /// Offers the first header of each period that a majority has signed, for nodes with another schedule.
@@ -155,12 +155,7 @@ impl RulesMonitor {
         let Ok(members) = chain.get_head_state().get_sync_committee_indices(header.slot) else {
             return;
         };
-        // If neither side can finalize, the remedy is that one joins the other, whose votes it then needs.
-        // Only the majority rule keeps the leak from finalizing a minority's branch meanwhile.
-        let may_sign = sync_aggregate.sync_committee_bits.num_set_bits() < DECISIVE_SEAT_COUNT
-            && rules.has_ledger()
-            && rules.parameters.majority_percent >= 50;
-        if self.find_other_rules(chain).is_some_and(|(_, is_signing)| may_sign || !is_signing)
+        if self.find_other_rules(chain).is_some()
             || header.slot <= get_start_slot(anchor.checkpoint.epoch)
             || !has_majority(&sync_aggregate)
             || proof.verify(header.state_root).is_none_or(|summary| summary.matches(&rules))
@@ -174,8 +169,8 @@ impl RulesMonitor {
             config.get_signing_root(Domain::SyncCommittee, header.tree_hash_root()),
             &sync_aggregate.sync_committee_signature,
         ) {
-            self.other_rules = Some((header.slot, may_sign));
-            tracing::error!("{}", WaitReason::OtherRules { slot: header.slot, may_sign });
+            self.other_rules_slot = Some(header.slot);
+            tracing::error!("{}", WaitReason::OtherRules { slot: header.slot, may_sign: false });
         }
     }
 

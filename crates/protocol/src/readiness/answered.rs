@@ -6,6 +6,7 @@ use cassowary_types::{PayloadStatus, Slot};
 use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::fence::{Quorum, get_max_finalized_epoch, get_source_epoch, predict_finalized_epoch};
 use super::limits::{ISOLATION_SLOTS, get_max_clock_offset_slots};
+use super::majority::RecentMajority;
 use super::restart::find_base_root;
 use super::{Phase, Readiness, ReadinessMachine, WaitReason};
 use crate::chain::Chain;
@@ -21,6 +22,8 @@ pub struct Answered {
     /// The votes of the last epoch.
     pub recent_votes: Evidence,
     quorum: Quorum,
+    /// Set while `ReadinessMachine::has_other_rules`.
+    pub majority: Option<RecentMajority>,
     /// The last slot in which the operator's consent was looked for, and the quorum's votes were counted.
     polled_slot: Option<Slot>,
 }
@@ -67,6 +70,7 @@ impl ReadinessMachine {
             awaited_head_slot: Some(awaited_head_slot),
             recent_votes: Evidence::default(),
             quorum: Quorum::new(start_slot),
+            majority: None,
             polled_slot: None,
         })
     }
@@ -93,6 +97,15 @@ impl ReadinessMachine {
             if is_new_slot {
                 phase.quorum.count_votes(chain, pools, keys, clock_slot);
             }
+        }
+        if self.has_other_rules {
+            let majority = phase.majority.get_or_insert_with(|| RecentMajority::new(clock_slot));
+            majority.count_presence(chain, &presence);
+            if is_new_slot {
+                majority.count_votes(chain, pools, keys, clock_slot);
+            }
+        } else {
+            phase.majority = None;
         }
         let is_accepted = is_new_slot && self.record.take_consent()?;
         if is_accepted {

@@ -11,6 +11,7 @@ mod evidence;
 mod fence;
 mod future_chain;
 pub mod limits;
+mod majority;
 mod presence;
 mod report;
 mod restart;
@@ -28,6 +29,7 @@ pub(crate) use self::fence::{awaits_quorum, get_head_justified_epoch, get_source
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
+use self::majority::RecentMajority;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 pub(crate) use self::restart::Clocks;
 use self::wait::{Wait, WaitInputs};
@@ -67,6 +69,8 @@ pub(crate) struct ReadinessMachine {
     pub record: NodeRecord,
     /// Set while the node's separate signer awaits a quorum of signers since this slot.
     pub signer_quorum_slot: Option<Slot>,
+    /// Whether a sync committee has signed other rules, so that the node signs only beside a majority.
+    pub has_other_rules: bool,
     is_evidence_waived: bool,
     /// Until the first answer: whether the node has promised nothing. See `KeyStore::is_new`.
     is_new_node: bool,
@@ -149,6 +153,7 @@ impl ReadinessMachine {
         let machine = Self {
             record,
             signer_quorum_slot: None,
+            has_other_rules: false,
             is_evidence_waived: options.is_evidence_waived,
             is_new_node,
             is_launch,
@@ -175,6 +180,13 @@ impl ReadinessMachine {
     /// Returns whether the node must fetch no votes, because only those from gossip can be its answer.
     pub fn needs_live_votes(&self) -> bool {
         matches!(&self.phase, Phase::Waiting(wait) if wait.needs_live_votes())
+    }
+
+    /// Returns whether `has_other_rules`, and over half of the stake has not lately signed blocks that the node holds.
+    pub fn awaits_majority(&self, chain: &Chain) -> bool {
+        let Phase::Answered(phase) = &self.phase else { return self.has_other_rules };
+        let is_valid = |majority: &RecentMajority| majority.is_valid(self.get_clock_slot(chain));
+        self.has_other_rules && !phase.majority.as_ref().is_some_and(is_valid)
     }
 
     fn awaits_quorum(&self, keys: &SlashingProtection) -> bool {

@@ -27,7 +27,7 @@ impl Answered {
 }
 
 impl ReadinessMachine {
-    /// Asks for presence while the node awaits an answer or a quorum, and returns what `validators` have to
+    /// Asks for presence while the node awaits an answer, a quorum or a majority, and returns what `validators` have to
     /// sign for the request of this slot.
     pub fn exchange_presence(
         &mut self,
@@ -39,7 +39,9 @@ impl ReadinessMachine {
         let own_digest = self.exchange_digests(context.commands);
         let (chain, pool) = (&mut importer.chain, &mut importer.pools.presence);
         let (slot, mut requests) = (chain.get_config().get_slot_at(context.now), Vec::new());
-        if (!self.has_answer() || self.awaits_quorum(keys)) && pool.add_request(slot) {
+        let is_waiting =
+            !self.has_answer() || self.awaits_quorum(keys) || self.awaits_majority(chain);
+        if is_waiting && pool.add_request(slot) {
             let body = PresenceMessage::Request(slot).to_gossip_bytes().into();
             context.commands.push(NetworkCommand::Publish { topic: Topic::Aggregate, body });
         }

@@ -31,7 +31,7 @@ pub enum WaitReason {
     /// The node has no chain yet, or is restoring it.
     Chain,
     /// A majority of the node's sync committee has signed a block of `slot` with other rules. With
-    /// `may_sign`, the node's own rules can still prevail, and would need its votes for that.
+    /// `may_sign`, over half of the stake has since signed the node's own chain, which needs its votes.
     OtherRules { slot: Slot, may_sign: bool },
     /// The node has not been current for the trust period, and imports nothing.
     TrustExpired { expiry_epoch: Epoch },

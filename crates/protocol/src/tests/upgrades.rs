@@ -216,32 +216,67 @@ fn node_withholds_its_head_only_for_other_rules_that_its_sync_committee_has_sign
     }
 }
 
-#[test]
-fn node_under_the_majority_rule_signs_until_other_rules_can_finalize() {
-    for (has_schedule, expected) in [(true, [true, false]), (false, [false, false])] {
-        let own = create_builder(has_schedule);
-        let (config, mut slot) = (own.get_config(), UPGRADE_SLOT + 2);
-        let keys = (0..).zip(own.get_secret_keys());
-        let keys = keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() });
-        let keys = KeyStore::create(&MemoryDisk::default(), config, keys.take(16).collect(), 0);
-        let mut node =
-            open_node_with_keys(config, &create_disk(config, &[]), keys.unwrap(), slot, 0).unwrap();
-        let has_voted = [0.6, 0.9].map(|participation| {
-            let rules = create_signed_rules(create_builder(!has_schedule), participation);
-            let event = NetworkEvent::SignedRules(rules.as_ssz_bytes().into());
-            node.handle_event(event, config.get_slot_start(slot)).unwrap();
-            node.take_commands();
-            for twelfths in 0..12 * 64 {
-                node.poll(config.get_slot_time(slot + twelfths / 12, twelfths as u32 % 12)).unwrap();
-                node.update_head().unwrap();
+/// Returns a node with the keys `indices` that has got a majority's header of the other schedule.
+fn open_node_beside_other_rules(has_schedule: bool, indices: std::ops::Range<u32>) -> Node {
+    let builder = create_builder(has_schedule);
+    let (config, slot) = (builder.get_config(), UPGRADE_SLOT + 2);
+    let secret_keys = builder.get_secret_keys();
+    let keys = indices
+        .map(|index| ValidatorKey { index, secret_key: secret_keys[index as usize].clone() });
+    let keys = KeyStore::create(&MemoryDisk::default(), config, keys.collect(), 0).unwrap();
+    let mut node = open_node_with_keys(config, &create_disk(config, &[]), keys, slot, 0).unwrap();
+    let rules = create_signed_rules(create_builder(!has_schedule), 0.9).as_ssz_bytes();
+    node.handle_event(NetworkEvent::SignedRules(rules.into()), config.get_slot_start(slot))
+        .unwrap();
+    node
+}
+
+/// Runs `nodes` in `slots`, with each other's gossip if `are_connected`. Returns whether the first has voted.
+fn run_nodes(nodes: &mut [Node], slots: std::ops::Range<Slot>, are_connected: bool) -> bool {
+    let (config, mut has_voted) = (nodes[0].get_chain().get_config().clone(), false);
+    for now in slots.flat_map(|slot| (0..12).map(move |twelfths| (slot, twelfths))) {
+        let now = config.get_slot_time(now.0, now.1);
+        for sender in 0..nodes.len() {
+            nodes[sender].poll(now).unwrap();
+            nodes[sender].update_head().unwrap();
+            for command in nodes[sender].take_commands() {
+                let NetworkCommand::Publish { topic, body } = command else { continue };
+                has_voted |= sender == 0
+                    && matches!(topic, Topic::SubnetVote(_))
+                    && !crate::votes::is_presence(topic, &body);
+                let event =
+                    NetworkEvent::Gossip { id: MessageId(0), peer: get_peer(0), topic, body };
+                for index in (0..nodes.len()).filter(|index| are_connected && *index != sender) {
+                    nodes[index].handle_event(event.clone(), now).unwrap();
+                }
             }
-            slot += 64;
-            assert!(node.get_snapshot().is_none());
-            let is_vote = |it| matches!(it, NetworkCommand::Publish { topic: Topic::SubnetVote(_), body } if !crate::votes::is_presence(Topic::Aggregate, &body));
-            node.take_commands().into_iter().any(is_vote)
-        });
-        assert_eq!(has_voted, expected, "has_schedule {has_schedule}");
+        }
     }
+    has_voted
+}
+
+#[test]
+fn node_beside_other_rules_signs_only_while_a_majority_is_on_its_chain() {
+    for has_schedule in [false, true] {
+        let nodes = &mut [0..20, 20..40].map(|it| open_node_beside_other_rules(has_schedule, it));
+        let mut slot = UPGRADE_SLOT + 2;
+        let has_voted = [(40, false), (160, true), (32, true), (130, false), (40, false)].map(
+            |(slot_count, are_connected)| {
+                slot += slot_count;
+                run_nodes(nodes, slot - slot_count..slot, are_connected)
+            },
+        );
+        assert_eq!(has_voted, [false, true, true, true, false], "has_schedule {has_schedule}");
+        assert!(nodes[0].get_snapshot().is_none());
+    }
+}
+
+#[test]
+fn replayed_header_of_a_withdrawn_upgrade_does_not_stop_finality() {
+    let nodes = &mut [0..21, 21..42, 42..64].map(|it| open_node_beside_other_rules(false, it));
+    run_nodes(nodes, UPGRADE_SLOT + 2..UPGRADE_SLOT + 162, true);
+    let finalized = nodes[0].get_snapshot().unwrap().finalized.checkpoint;
+    assert!(get_start_slot(finalized.epoch) > UPGRADE_SLOT);
 }
 
 #[test]
@@ -330,34 +365,4 @@ fn evidence_crosses_an_upgrade_and_bans_nobody_before_it() {
         new.build_block(&BlockOptions { proposer_slashings, ..Default::default() }).unwrap();
     import_blocks(node.get_chain_mut(), [&built]);
     assert!([3, 4].iter().all(|index| !built.state.is_slashable(*index)));
-}
-
-mod known_issues {
-    use super::*;
-
-    /// F461. All stake has returned to version 1, and a peer replays a header of the withdrawn upgrade.
-    #[test]
-    fn replayed_header_of_a_withdrawn_upgrade_stops_finality() {
-        let builder = create_builder(false);
-        let (config, slot) = (builder.get_config(), UPGRADE_SLOT + 2);
-        let has_finalized = [false, true].map(|is_replayed| {
-            let keys = (0..).zip(builder.get_secret_keys());
-            let keys = keys.map(|(index, key)| ValidatorKey { index, secret_key: key.clone() });
-            let keys = KeyStore::create(&MemoryDisk::default(), config, keys.collect(), 0).unwrap();
-            let mut node =
-                open_node_with_keys(config, &create_disk(config, &[]), keys, slot, 0).unwrap();
-            if is_replayed {
-                let rules = create_signed_rules(create_builder(true), 0.6).as_ssz_bytes();
-                let event = NetworkEvent::SignedRules(rules.into());
-                node.handle_event(event, config.get_slot_start(slot)).unwrap();
-            }
-            for twelfths in 0..12 * 160 {
-                node.poll(config.get_slot_time(slot + twelfths / 12, twelfths as u32 % 12))
-                    .unwrap();
-                node.update_head().unwrap();
-            }
-            get_start_slot(node.get_chain().get_finalized().epoch) > UPGRADE_SLOT
-        });
-        assert_eq!(has_finalized, [true, false]);
-    }
 }

@@ -1,0 +1,60 @@
+//! Shows that over half of the stake is still on the node's chain, although a sync committee has signed other rules.
+//! Presence shows it without a vote, and a minority's votes would let the leak finalize its branch.
+
+use cassowary_storage::SlashingProtection;
+use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::{PositionSet, Slot};
+
+use super::StakeShare;
+use super::evidence::{Evidence, VoteUse, is_evidence};
+use super::limits::get_first_recent_slot;
+use crate::chain::Chain;
+use crate::votes::{Pools, PresenceData};
+
+/// From the start of a successful count. It covers two counts by votes alone, of up to two epochs each.
+const LIFETIME_SLOTS: Slot = 4 * SLOTS_PER_EPOCH;
+
+/// Counts the signers of blocks that the node holds, and starts again whenever they are a majority.
+#[derive(Debug)]
+pub struct RecentMajority {
+    start_slot: Slot,
+    evidence: Evidence,
+    expiry_slot: Slot,
+}
+
+impl RecentMajority {
+    pub fn new(start_slot: Slot) -> Self {
+        Self { start_slot, evidence: Evidence::default(), expiry_slot: 0 }
+    }
+
+    pub fn is_valid(&self, clock_slot: Slot) -> bool {
+        clock_slot < self.expiry_slot
+    }
+
+    pub fn count_presence(&mut self, chain: &Chain, presence: &[(PresenceData, PositionSet)]) {
+        for (data, signers) in presence {
+            if is_evidence(chain, self.start_slot, data.slot, data.head_root) {
+                self.evidence.add_signers(chain, signers);
+            }
+        }
+    }
+
+    /// Counts the node's own `keys` and the recent committee votes. Call it once in each slot.
+    pub fn count_votes(
+        &mut self,
+        chain: &mut Chain,
+        pools: &Pools,
+        keys: &SlashingProtection,
+        clock_slot: Slot,
+    ) {
+        self.evidence.add_keys(chain, keys.get_keys());
+        let slots = get_first_recent_slot(chain.get_config(), clock_slot)..=clock_slot;
+        let is_counted =
+            |chain: &Chain, slot, root| is_evidence(chain, self.start_slot, slot, root);
+        self.evidence.count_votes(chain, pools, slots, VoteUse::SamplesAndSigners, is_counted);
+        let StakeShare { seen, total } = self.evidence.get_signer_share();
+        if seen > total / 2 {
+            *self = Self { expiry_slot: self.start_slot + LIFETIME_SLOTS, ..Self::new(clock_slot) };
+        }
+    }
+}
