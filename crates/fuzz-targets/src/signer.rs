@@ -62,6 +62,14 @@ fn draw_message(input: &mut Input, clock_slot: Slot) -> NodeMessage {
             SignRequest::PtcVote(PtcVoteRequest { data, members })
         }
         5 => SignRequest::Reservation(slot),
+        6 if input.draw_rare() => {
+            return NodeMessage::Tunnel(TunnelMessage {
+                session_id: input.draw_index(SESSION_COUNT + 1) as u64,
+                request_id: slot,
+                is_response: input.draw(),
+                body: Some(root.to_vec()),
+            });
+        }
         _ => SignRequest::Vote(VoteRequest { data, members }),
     })
 }

@@ -22,7 +22,7 @@ use self::voting::Voter;
 use crate::chain::{Chain, LookupError, SyncMode};
 use crate::signer::{
     BlockInputsRequest, KeyList, MAX_OVERDUE_SLOT_COUNT, SignRequest, SignedMessage, Signer,
-    SignerClient, SignerEvent,
+    SignerClient, SignerEvent, Tunnel,
 };
 pub use crate::signer::{FenceEvidence, NotSigningReason, Proposal, SigningPermit, SigningStatus};
 use crate::votes::{GossipOutcome, Pools};
@@ -124,6 +124,10 @@ impl Duties {
 
     pub fn has_separate_signer(&self) -> bool {
         self.signer.remote.is_some()
+    }
+
+    pub(crate) fn get_tunnel_mut(&mut self) -> Option<&mut Tunnel> {
+        self.signer.remote.as_mut().map(|remote| &mut remote.tunnel)
     }
 
     pub fn handle_signer_event(&mut self, event: SignerEvent, now: Timestamp) {
@@ -236,7 +240,12 @@ impl Duties {
             .into_iter()
             .filter(|deadline| has_duties && *deadline > now);
         let next_slot_start = self.config.get_slot_start(slot.saturating_add(1));
-        duty_deadlines.chain(pools.get_aggregation_deadline()).fold(next_slot_start, Timestamp::min)
+        let tunnel_deadline =
+            self.signer.remote.as_ref().and_then(|it| it.tunnel.get_next_deadline(now));
+        duty_deadlines
+            .chain(pools.get_aggregation_deadline())
+            .chain(tunnel_deadline)
+            .fold(next_slot_start, Timestamp::min)
     }
 
     /// Performs the duties that are due. Call it after each batch's `Chain::update_head` and at

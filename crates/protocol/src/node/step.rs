@@ -59,6 +59,11 @@ impl Node {
         while let Some(event) = driver.take_signer_event() {
             self.duties.handle_signer_event(event, read_clock());
         }
+        while let Some(event) =
+            self.duties.get_tunnel_mut().and_then(|it| it.take_event(read_clock()))
+        {
+            self.handle_event(event, read_clock())?;
+        }
         self.finish_vote_job(&read_clock)?;
         self.poll(read_clock())?;
         self.start_vote_job(&read_clock)?;
@@ -68,6 +73,9 @@ impl Node {
     /// Sends the commands first, so that a block or payload is forwarded before it is imported.
     pub fn flush_outputs<D: Driver>(&mut self, driver: &mut D) -> Result<(), D::Error> {
         self.get_chain().get_store().check_table().map_err(ProtocolError::from)?;
+        if let Some(tunnel) = self.duties.get_tunnel_mut() {
+            self.commands.retain(|command| !tunnel.handle_command(command, self.last_call_time));
+        }
         if let Some(frame) =
             self.duties.take_signer_frame(&self.importer.chain, self.last_call_time)
         {

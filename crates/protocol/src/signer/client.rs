@@ -8,7 +8,7 @@ use cassowary_types::{
 };
 
 use super::wire::*;
-use super::{KeyList, NotSigningReason, SignRequest, SignedMessage, SigningStatus};
+use super::{KeyList, NotSigningReason, SignRequest, SignedMessage, SigningStatus, Tunnel};
 use crate::chain::Chain;
 use crate::readiness::{get_head_justified_epoch, get_source_epoch};
 use crate::votes::LocalSigners;
@@ -51,6 +51,7 @@ pub(crate) struct SignerClient {
     exited_count: usize,
     recent_blocks: Vec<(Root, RecentBlock)>,
     signed_messages: VecDeque<SignedMessage>,
+    pub tunnel: Tunnel,
 }
 
 impl SignerClient {
@@ -109,7 +110,10 @@ impl SignerClient {
     pub fn handle_event(&mut self, event: SignerEvent) {
         match event {
             SignerEvent::Connected => self.connection = Some(Connection::default()),
-            SignerEvent::Disconnected => self.connection = None,
+            SignerEvent::Disconnected => {
+                self.connection = None;
+                self.tunnel.set_sessions(&[]);
+            }
             SignerEvent::Frame(frame) => match Vec::<SignerMessage>::from_ssz_bytes(&frame) {
                 Ok(messages) => messages.into_iter().for_each(|it| self.handle_message(it)),
                 Err(error) => tracing::warn!(?error, "the signer has sent an invalid frame"),
@@ -121,11 +125,17 @@ impl SignerClient {
         let Some(connection) = &mut self.connection else { return };
         match message {
             SignerMessage::Keys(keys) => (self.keys, self.compared_count) = (Some(keys), None),
-            SignerMessage::Status(StatusMessage { status_json, quorum_start_slot }) => {
+            SignerMessage::Status(StatusMessage {
+                status_json,
+                quorum_start_slot,
+                tunnel_session_ids,
+            }) => {
+                self.tunnel.set_sessions(&tunnel_session_ids);
                 connection.status = serde_json::from_slice(&status_json).ok();
                 connection.quorum_start_slot = quorum_start_slot;
             }
             SignerMessage::Signed(message) => self.signed_messages.push_back(message),
+            SignerMessage::Tunnel(message) => self.tunnel.handle_message(message),
         }
     }
 
@@ -235,6 +245,9 @@ impl SignerClient {
 
     /// Returns the frame with all messages since the last call.
     pub fn take_frame(&mut self) -> Option<Vec<u8>> {
+        for message in self.tunnel.take_messages() {
+            self.send_message(NodeMessage::Tunnel(message));
+        }
         let messages = std::mem::take(&mut self.connection.as_mut()?.unsent_messages);
         (!messages.is_empty()).then(|| messages.as_ssz_bytes())
     }

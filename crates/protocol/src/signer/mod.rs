@@ -12,6 +12,7 @@ mod presence;
 mod service;
 mod signing;
 mod status;
+mod tunnel;
 pub mod wire;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use self::outbox::Outbox;
 pub(crate) use self::presence::partition_keys;
 pub use self::service::{SessionId, SessionStatus, SignerService};
 pub use self::status::{KeyList, NotSigningReason, SigningStatus};
+pub(crate) use self::tunnel::Tunnel;
 pub use self::wire::{MAX_NODE_FRAME_BYTES, MAX_SIGNER_FRAME_BYTES};
 use crate::readiness::limits::MAX_CLOCK_LEAD_SLOTS;
 use crate::votes::{DutyMessage, LocalSigners};

@@ -3,7 +3,7 @@
 use cassowary_types::{Epoch, PublicKey, Root, Slot, ValidatorIndex};
 use ssz_derive::{Decode, Encode};
 
-use super::{SignRequest, SignedMessage};
+use super::{SessionId, SignRequest, SignedMessage};
 use crate::votes::DutyMessage;
 
 /// The largest frame of a node: a block, or `MAX_ASSIGNMENT_COUNT` indices, with the slot's other messages.
@@ -67,6 +67,17 @@ pub struct IndexedKey {
     pub public_key: PublicKey,
 }
 
+/// A request of `Service::Chain` between two nodes of one signer, or its response. The signer does not decode `body`.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct TunnelMessage {
+    /// The receiver in a `NodeMessage`, and the sender in a `SignerMessage`.
+    pub session_id: SessionId,
+    pub request_id: u64,
+    pub is_response: bool,
+    /// `None` is a refusal.
+    pub body: Option<Vec<u8>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[ssz(enum_behaviour = "union")]
 pub enum NodeMessage {
@@ -75,6 +86,7 @@ pub enum NodeMessage {
     Signatures(Vec<SeenSignature>),
     /// The indices that the registry gives to pending keys.
     Assignments(Vec<IndexedKey>),
+    Tunnel(TunnelMessage),
 }
 
 /// A `KeyList` with the public keys of its indices.
@@ -92,6 +104,8 @@ pub struct StatusMessage {
     pub status_json: Vec<u8>,
     /// Set while a quorum of signers since this slot would end the fence of a key.
     pub quorum_start_slot: Option<Slot>,
+    /// The sessions with which the node can exchange a `TunnelMessage`.
+    pub tunnel_session_ids: Vec<SessionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -100,4 +114,5 @@ pub enum SignerMessage {
     Keys(KeysMessage),
     Status(StatusMessage),
     Signed(SignedMessage),
+    Tunnel(TunnelMessage),
 }

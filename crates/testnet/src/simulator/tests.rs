@@ -7,6 +7,7 @@ use cassowary_links::AccessLink;
 use super::builder::LARGE_PAYLOAD_SLOT_COUNT;
 use super::fixture::FixtureKind;
 use super::scenario::{Crash, Fault, HostSet, Role, Scenario};
+use super::signer::{SignerFault, SignerSetup};
 use super::simulation::Simulation;
 use super::{Counters, Family, SLOT_DURATION, run_seed};
 
@@ -171,6 +172,57 @@ fn shared_signer_signs_nothing_slashable_among_forks_rollbacks_and_a_hostile_nod
 #[test]
 fn failure_of_one_node_of_a_signer_costs_at_most_one_slot() {
     check_seeds(Family::SignerFailover, [1], "signer_kills pauses partitions signer_blocks");
+}
+
+/// Host 0 and the signer each have half of the stake. While hosts 0 and 1 are down, the signer's other host loses its
+/// peers and justifies an epoch. It either stays current, or restarts too.
+#[test]
+fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
+    let get_time = |slot: u32| SLOT_DURATION * slot + SLOT_DURATION / 2;
+    let crash = |host, slot_count: u32| {
+        Fault::Crash(host, Crash { downtime: SLOT_DURATION * slot_count, ..Crash::EXIT })
+    };
+    let [isolated, others] = [2..3, 0..2].map(HostSet::from_iter);
+    for (fixture, is_restarted) in [
+        (FixtureKind::GenesisV2, false),
+        (FixtureKind::GenesisV2, true),
+        (FixtureKind::Genesis, false),
+    ] {
+        let setup = SignerSetup {
+            validators: (0..64).collect(),
+            hosts: HostSet::from_iter(1..3),
+            has_node_tokens: true,
+            missed_slot_limits: Vec::new(),
+        };
+        let mut faults = vec![
+            (Duration::ZERO, Fault::Signer(SignerFault::Create(setup))),
+            (get_time(84), crash(0, 26)),
+            (get_time(84), crash(1, 26)),
+            (get_time(84), Fault::Partition(vec![(isolated, others), (others, isolated)])),
+        ];
+        faults.extend(is_restarted.then(|| (get_time(102), crash(2, 8))));
+        // The second restart keeps the isolated host's own wait out of the counter.
+        faults
+            .extend([(get_time(150), crash(2, 1)), (get_time(150), Fault::Partition(Vec::new()))]);
+        let scenario = Scenario {
+            fixture,
+            roles: [64..128, 0..0, 0..0].map(|indices| Role::Validator(indices.collect())).into(),
+            boot_node_count: 2,
+            target_peer_count: 12,
+            payload_retention: None,
+            has_builder: false,
+            may_leave_assumptions: false,
+            has_file_backups: false,
+            has_timely_blocks: false,
+            lost_hosts: HostSet::default(),
+            faults,
+            fault_slot_count: 153,
+        };
+        let report = Simulation::new(&scenario, 0).unwrap().run_to_end();
+        assert_eq!(report.violation, None, "{fixture:?}, is_restarted {is_restarted}");
+        let delay = Duration::from_millis(report.counters.get_count("max_catch_up_ms"));
+        assert!(delay < SLOT_DURATION * 20, "{fixture:?}, is_restarted {is_restarted}: {delay:?}");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod requests;
 mod sessions;
 #[cfg(test)]
 mod tests;
+mod tunnels;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -50,8 +51,6 @@ pub struct SignerService {
     /// The keys that `Session::has_key_list` refers to.
     sent_key_list: Arc<KeyList>,
     clock_slot: Slot,
-    /// The consecutive slots in which nodes were attached, and none had its answer.
-    unanswered_slot_count: u64,
     /// The source for which the status holds.
     status_source_epoch: Epoch,
     /// Whether the sessions' `assignments` have to be counted.
@@ -75,7 +74,6 @@ impl SignerService {
             sessions: BTreeMap::new(),
             permit_state,
             requests: Requests::default(),
-            unanswered_slot_count: 0,
             status_source_epoch: 0,
             has_new_assignments: false,
         }
@@ -132,6 +130,7 @@ impl SignerService {
                     (session.report, session.report_time) = (report, Some(now));
                 }
                 NodeMessage::Request(request) => self.add_request(session_id, request, now),
+                NodeMessage::Tunnel(message) => self.forward_message(session_id, message, now),
                 NodeMessage::Signatures(seen) => self.observe_signatures(session_id, seen, now),
                 NodeMessage::Assignments(keys) => {
                     let pending_keys =
@@ -205,11 +204,7 @@ impl SignerService {
         self.set_time(now);
         let slot = self.config.get_slot_at(now);
         if std::mem::replace(&mut self.clock_slot, slot) != slot {
-            self.sessions.values_mut().for_each(|session| session.request_count = 0);
-            let voters = Voters::select(&self.sessions, &self.config, now);
-            let is_unanswered = voters.iter_sessions().any(|session| !session.report.has_answer);
-            self.unanswered_slot_count =
-                if is_unanswered { self.unanswered_slot_count + 1 } else { 0 };
+            self.sessions.values_mut().for_each(Session::begin_slot);
             self.has_new_assignments = true;
         }
         self.signer.apply_job_results()?;
@@ -252,10 +247,11 @@ impl SignerService {
             self.signer.update_status(slot, source_epoch, std::iter::empty());
         }
         let (status, quorum_start_slot) = (self.signer.get_status(), self.get_quorum_start_slot());
-        for session in self.sessions.values_mut() {
+        let tunnels = Vec::from_iter(self.sessions.values().map(|it| self.list_tunnels(it, now)));
+        for (session, tunnel_session_ids) in self.sessions.values_mut().zip(tunnels) {
             let status = session.find_mismatch(config).map_or(status, |it| status.stop_all(it));
             let status_json = serde_json::to_vec(&status).expect("a status has no map");
-            let message = StatusMessage { status_json, quorum_start_slot };
+            let message = StatusMessage { status_json, quorum_start_slot, tunnel_session_ids };
             let is_sent = session.last_status.as_ref().is_some_and(|(last_message, time)| {
                 *last_message == message && now.abs_diff(*time) < config.get_slot_duration()
             });

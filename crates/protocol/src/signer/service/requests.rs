@@ -1,6 +1,6 @@
 //! Decides whose request gets a duty's one signature. Every node asks for each duty, and normally the first wins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cassowary_types::{Slot, Timestamp};
 
@@ -16,8 +16,6 @@ const MAX_SLOT_REQUEST_COUNT: usize = 64;
 const MAX_WAIT_SLOTS: u32 = 2;
 /// For this many twelfths of a slot, a request yields to a minority of nodes with a better chain.
 const YIELD_TWELFTHS: u32 = 1;
-/// The node with the best chain has this many slots for its answer, which covers two nonce lifetimes.
-pub(super) const MAX_UNANSWERED_SLOT_COUNT: u64 = 8;
 
 #[derive(Debug)]
 struct WaitingRequest {
@@ -62,9 +60,8 @@ impl SignerService {
         let (config, (slot, duty)) = (&self.config, request.get_duty());
         let clock_slot = config.get_slot_at(now);
         session.request_count += 1;
-        let is_usable = session.is_live(config, now)
-            && session.find_mismatch(config).is_none()
-            && (session.report.has_answer || !duty.needs_permit());
+        let is_usable =
+            session.is_usable(config, now) && (session.report.has_answer || !duty.needs_permit());
         if !is_usable || session.request_count > MAX_SLOT_REQUEST_COUNT {
             return count_request(Refusal::NotSigning.get_name());
         }
@@ -128,14 +125,12 @@ impl SignerService {
         waiting.due_time + self.config.get_slot_duration() * YIELD_TWELFTHS / 12
     }
 
-    /// While no node gets its answer, the one with the best chain can be cut off. All chains on which the keys could
-    /// vote are then equal, so that their nodes get presence in round-robin order.
-    fn rank_report(&self, report: &NodeReport, clock_slot: Slot) -> Rank {
-        let mut groups = self.signer.get_keys().iter_groups();
-        let is_equal = self.unanswered_slot_count > MAX_UNANSWERED_SLOT_COUNT
-            && !report.has_answer
-            && groups.all(|(bounds, _)| bounds.min_source_epoch <= report.justified_epoch);
-        if is_equal { Rank::MAX_UNANSWERED } else { Rank::new(report, clock_slot) }
+    /// Returns one usable session's identity, and the next identity for `slot + 1`.
+    fn select_round_robin(&self, slot: Slot, now: Timestamp) -> Option<u64> {
+        let sessions = self.sessions.values().filter(|it| it.is_usable(&self.config, now));
+        let identities = BTreeSet::from_iter(sessions.map(|session| session.identity));
+        let index = slot.checked_rem(identities.len() as u64)?;
+        identities.into_iter().nth(index as usize)
     }
 
     /// Returns the label under which `waiting` is counted if its wait does not end.
@@ -154,11 +149,15 @@ impl SignerService {
         }
         let voters = Voters::select(&self.sessions, &self.config, now);
         let clock_slot = self.config.get_slot_at(now);
-        let rank = self.rank_report(&waiting.report, clock_slot);
-        let identity = self.sessions.get(&waiting.session_id).map(|session| session.identity);
-        let is_better = |other: &Session| {
-            Some(other.identity) != identity && self.rank_report(&other.report, clock_slot) > rank
+        // Presence vouches only for a chain, and it is what a node without its answer lacks.
+        let get_rank = |report: &NodeReport| match duty.needs_permit() {
+            true => Rank::new(report, clock_slot),
+            false => Rank::new(report, clock_slot).get_chain_rank(),
         };
+        let rank = get_rank(&waiting.report);
+        let identity = self.sessions.get(&waiting.session_id).map(|session| session.identity);
+        let is_better =
+            |other: &Session| Some(other.identity) != identity && get_rank(&other.report) > rank;
         // One node can claim any rank, so a minority only delays the request.
         if voters.is_confirmed(is_better)
             || (now < self.get_yield_end(waiting) && voters.iter_sessions().any(is_better))
@@ -170,12 +169,12 @@ impl SignerService {
         let presence_slot = slot.saturating_add(u64::from(duty == Duty::Nomination));
         let is_preferred = |other: &Session| {
             Some(other.identity) != identity
-                && Some(other.identity) == voters.select_round_robin(presence_slot)
-                && self.rank_report(&other.report, clock_slot) == rank
+                && Some(other.identity) == self.select_round_robin(presence_slot, now)
+                && get_rank(&other.report) == rank
         };
         if !duty.needs_permit()
             && now < self.get_yield_end(waiting)
-            && voters.iter_sessions().any(is_preferred)
+            && self.sessions.values().any(is_preferred)
         {
             return Some("outranked");
         }
@@ -189,8 +188,13 @@ impl SignerService {
     pub(super) fn broadcast_messages(&mut self) {
         while let Some(message) = self.signer.take_message() {
             let key @ (_, duty) = message.get_duty();
-            let sessions = self.sessions.values_mut();
-            for session in sessions.filter(|it| it.report.has_answer || !duty.needs_permit()) {
+            // A node that fetched each block through its tunnel would never have the best chain.
+            let is_receiver = |it: &&mut Session| {
+                it.report.has_answer
+                    || !duty.needs_permit()
+                    || (duty == Duty::Block && it.needs_tunnel())
+            };
+            for session in self.sessions.values_mut().filter(is_receiver) {
                 session.unsent_messages.push(SignerMessage::Signed(message.clone()));
             }
             if let Some(messages) = self.requests.results.get_mut(&key) {

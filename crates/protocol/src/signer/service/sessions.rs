@@ -28,16 +28,6 @@ pub struct Rank {
 }
 
 impl Rank {
-    /// The highest rank without an answer.
-    pub const MAX_UNANSWERED: Self = Self {
-        has_answer: false,
-        justified_epoch: Epoch::MAX,
-        recent_weight: u64::MAX,
-        head_slot: Slot::MAX,
-        is_head_full: true,
-        has_recent_votes: true,
-    };
-
     pub fn new(report: &NodeReport, clock_slot: Slot) -> Self {
         let blocks = report.recent_blocks.iter();
         let blocks = blocks.filter(|it| it.slot.saturating_add(RANKED_SLOT_COUNT) > clock_slot);
@@ -49,6 +39,11 @@ impl Rank {
             is_head_full: report.is_head_full,
             has_recent_votes: report.has_recent_votes,
         }
+    }
+
+    /// Returns the part that depends only on the node's blocks.
+    pub fn get_chain_rank(self) -> Self {
+        Self { has_answer: false, is_head_full: false, has_recent_votes: false, ..self }
     }
 }
 
@@ -63,12 +58,28 @@ pub struct Session {
     pub assignments: HashMap<PublicKey, ValidatorIndex>,
     /// The requests in the clock's slot.
     pub request_count: usize,
+    /// What other nodes have sent to this one in the clock's slot.
+    pub tunnel_message_count: usize,
+    pub tunnel_byte_count: usize,
+    /// The consecutive slots at whose start the node had no answer.
+    pub unanswered_slot_count: Slot,
     pub has_key_list: bool,
     pub last_status: Option<(StatusMessage, Timestamp)>,
     pub unsent_messages: Vec<SignerMessage>,
 }
 
 impl Session {
+    pub fn begin_slot(&mut self) {
+        (self.request_count, self.tunnel_message_count, self.tunnel_byte_count) = (0, 0, 0);
+        self.unanswered_slot_count =
+            if self.report.has_answer { 0 } else { self.unanswered_slot_count + 1 };
+    }
+
+    /// Returns whether the node is live, and agrees with the signer's clock and schedule.
+    pub fn is_usable(&self, config: &NetworkConfig, now: Timestamp) -> bool {
+        self.is_live(config, now) && self.find_mismatch(config).is_none()
+    }
+
     fn get_node_time(&self) -> Timestamp {
         Duration::from_millis(self.report.time_ms)
     }
@@ -98,8 +109,7 @@ pub fn count_nodes<'a>(sessions: impl Iterator<Item = &'a Session>) -> usize {
     BTreeSet::from_iter(sessions.map(|session| session.identity)).len()
 }
 
-/// The sessions whose reports count: the live ones that agree with the signer's clock and schedule. A node without
-/// its answer counts only if no other has one.
+/// The usable sessions whose reports count. A node without its answer counts only if no other has one.
 pub struct Voters<'a>(Vec<&'a Session>);
 
 impl<'a> Voters<'a> {
@@ -108,9 +118,7 @@ impl<'a> Voters<'a> {
         config: &NetworkConfig,
         now: Timestamp,
     ) -> Self {
-        let is_usable =
-            |it: &&Session| it.is_live(config, now) && it.find_mismatch(config).is_none();
-        let mut voters = Vec::from_iter(sessions.values().filter(is_usable));
+        let mut voters = Vec::from_iter(sessions.values().filter(|it| it.is_usable(config, now)));
         let has_answer = voters.iter().any(|session| session.report.has_answer);
         voters.retain(|session| session.report.has_answer == has_answer);
         Self(voters)
@@ -118,13 +126,6 @@ impl<'a> Voters<'a> {
 
     pub fn iter_sessions(&self) -> impl Iterator<Item = &'a Session> {
         self.0.iter().copied()
-    }
-
-    /// Returns the identity of one node, and that of the next node for `slot + 1`.
-    pub fn select_round_robin(&self, slot: Slot) -> Option<u64> {
-        let identities = BTreeSet::from_iter(self.iter_sessions().map(|session| session.identity));
-        let index = slot.checked_rem(identities.len() as u64)?;
-        identities.into_iter().nth(index as usize)
     }
 
     pub fn have_answer(&self) -> bool {

@@ -432,52 +432,55 @@ fn each_of_three_equal_nodes_gets_a_nomination_and_its_presence_although_one_alw
     assert_eq!(challenge_roots[1..], digests[..3]);
 }
 
-/// Node 2 stands for one without peers, which has a block that the others lack.
+/// Node 2 stands for one without peers, which its marker has made current.
 #[test]
-fn node_with_a_later_head_and_no_answer_yields_to_the_chains_on_which_the_keys_can_vote() {
-    let mut harness = Harness::new(3);
-    assert!(harness.signs_vote(create_data(SLOT, 9, 1), 0));
-    harness.reports = [(8, 0), (9, 0), (9, 1)].map(|(justified_epoch, head_slot)| {
-        Some(NodeReport { head_slot, has_answer: false, ..create_report(justified_epoch) })
-    });
-    let mut digests = Vec::new();
-    for slot in SLOT + 1..=SLOT + requests::MAX_UNANSWERED_SLOT_COUNT + 3 {
-        let mut messages = harness.run_until(slot, 6);
-        for node in [2, 0, 1] {
-            let digest = Root::repeat_byte(node as u8);
-            let request = NominationRequest { slot, digest, validator_index: 0 };
-            messages.extend(
-                harness.exchange(node, NodeMessage::Request(SignRequest::Nomination(request))),
-            );
-        }
-        messages.extend(harness.run_until(slot, 8));
-        digests.extend(messages.iter().find_map(|(_, message)| match message {
-            SignedMessage::Presence(message) => match &**message {
-                PresenceMessage::Nomination(nomination) => Some(nomination.digest[0]),
+fn node_without_an_answer_gets_nominations_only_on_a_chain_as_good_as_that_of_a_current_one() {
+    for (head_slot, expected) in [(0, &[2][..]), (1, &[0, 1, 2])] {
+        let mut harness = Harness::new(3);
+        let report = NodeReport { head_slot, has_answer: false, ..create_report(9) };
+        let current_report = NodeReport { head_slot: 1, ..create_report(9) };
+        harness.reports = [report.clone(), report, current_report].map(Some);
+        let mut digests = std::collections::BTreeSet::new();
+        for slot in SLOT..SLOT + 12 {
+            let mut messages = harness.run_until(slot, 6);
+            for node in [2, 0, 1] {
+                let digest = Root::repeat_byte(node as u8);
+                let request = NominationRequest { slot, digest, validator_index: 0 };
+                messages.extend(
+                    harness.exchange(node, NodeMessage::Request(SignRequest::Nomination(request))),
+                );
+            }
+            messages.extend(harness.run_until(slot, 8));
+            digests.extend(messages.iter().find_map(|(_, message)| match message {
+                SignedMessage::Presence(message) => match &**message {
+                    PresenceMessage::Nomination(nomination) => Some(nomination.digest[0]),
+                    _ => None,
+                },
                 _ => None,
-            },
-            _ => None,
-        }));
+            }));
+        }
+        assert_eq!(Vec::from_iter(digests), expected);
     }
-    assert_eq!(digests, [2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1]);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// F471. Node 2 stands for one without peers, which its marker has made current.
-    #[test]
-    fn a_current_node_without_peers_gets_every_nomination() {
-        let mut harness = Harness::new(3);
-        harness.reports = [false, false, true]
-            .map(|has_answer| Some(NodeReport { has_answer, ..create_report(9) }));
-        for slot in SLOT..=SLOT + requests::MAX_UNANSWERED_SLOT_COUNT + 3 {
-            harness.run_until(slot, 6);
-            for node in NODES {
-                let request = NominationRequest { slot, digest: Root::ZERO, validator_index: 0 };
-                let request = NodeMessage::Request(SignRequest::Nomination(request));
-                assert_eq!(harness.exchange(node, request).is_empty(), node != 2);
-            }
-        }
-    }
+#[test]
+fn signer_forwards_a_bounded_number_of_messages_and_only_for_a_node_that_gets_no_answer() {
+    let mut harness = Harness::new(3);
+    harness.reports[0] = Some(NodeReport { has_answer: false, ..create_report(9) });
+    let mut count_forwarded = |slot, sender, receiver| {
+        harness.run_until(slot, 1);
+        let message =
+            TunnelMessage { session_id: receiver, request_id: 0, is_response: false, body: None };
+        harness.send_messages(sender, vec![NodeMessage::Tunnel(message.clone()); 100]);
+        let expected = SignerMessage::Tunnel(TunnelMessage { session_id: sender, ..message });
+        let frames = harness.service.take_frames().into_iter().filter(|it| it.0 == receiver);
+        let messages = frames.flat_map(|it| Vec::<SignerMessage>::from_ssz_bytes(&it.1).unwrap());
+        messages.filter(|message| *message == expected).count()
+    };
+    let slot = SLOT + tunnels::MAX_UNANSWERED_SLOT_COUNT;
+    let counts =
+        [(slot, 0, 1), (slot + 1, 1, 2), (slot + 1, 0, 1), (slot + 1, 0, 1), (slot + 1, 1, 0)]
+            .map(|(slot, sender, receiver)| count_forwarded(slot, sender, receiver));
+    let limit = tunnels::MAX_SLOT_MESSAGE_COUNT;
+    assert_eq!(counts, [0, 0, limit, 0, limit]);
 }

@@ -1,0 +1,54 @@
+//! Forwards the requests and responses between a node that gets no answer and the signer's other nodes.
+
+use cassowary_types::{NetworkConfig, Slot, Timestamp};
+
+use super::SignerService;
+use super::sessions::{Session, SessionId};
+use crate::signer::wire::{SignerMessage, TunnelMessage};
+
+/// A node has this many slots for its answer, which covers two nonce lifetimes. A usual restart needs no tunnel.
+pub(super) const MAX_UNANSWERED_SLOT_COUNT: Slot = 8;
+/// What one session receives in a slot. The signer drops the rest, whose requests then time out.
+pub(super) const MAX_SLOT_MESSAGE_COUNT: usize = 64;
+const MAX_SLOT_BYTES: usize = 16 << 20;
+
+impl Session {
+    pub fn needs_tunnel(&self) -> bool {
+        self.unanswered_slot_count > MAX_UNANSWERED_SLOT_COUNT && !self.report.has_answer
+    }
+
+    fn has_tunnel_to(&self, other: &Self, config: &NetworkConfig, now: Timestamp) -> bool {
+        (self.needs_tunnel() || other.needs_tunnel())
+            && self.identity != other.identity
+            && [self, other].iter().all(|session| session.is_usable(config, now))
+    }
+}
+
+impl SignerService {
+    pub(super) fn list_tunnels(&self, session: &Session, now: Timestamp) -> Vec<SessionId> {
+        let others =
+            self.sessions.iter().filter(|it| session.has_tunnel_to(it.1, &self.config, now));
+        others.map(|(session_id, _)| *session_id).collect()
+    }
+
+    pub(super) fn forward_message(
+        &mut self,
+        sender_id: SessionId,
+        message: TunnelMessage,
+        now: Timestamp,
+    ) {
+        let sender = self.sessions.get(&sender_id);
+        let is_open =
+            sender.is_some_and(|it| self.list_tunnels(it, now).contains(&message.session_id));
+        if let Some(receiver) = self.sessions.get_mut(&message.session_id)
+            && is_open
+            && receiver.tunnel_message_count < MAX_SLOT_MESSAGE_COUNT
+            && receiver.tunnel_byte_count < MAX_SLOT_BYTES
+        {
+            receiver.tunnel_message_count += 1;
+            receiver.tunnel_byte_count += message.body.as_ref().map_or(0, Vec::len);
+            let message = TunnelMessage { session_id: sender_id, ..message };
+            receiver.unsent_messages.push(SignerMessage::Tunnel(message));
+        }
+    }
+}
