@@ -6,4 +6,6 @@ The peer holds the majority's blocks back until its own clock reaches them. The 
 
 An attempt made a peer that knows of its lag clear `is_current` in its status, and stopped a node only beside a current peer. The node in the test then went on, and reported the head of slot 55 while the network's was of slot 105.
 That replaces a wait with an outdated answer, so it was undone. The node cannot get a newer head from that peer.
-`only_peer_with_a_slow_clock_does_not_stop_a_current_node` is expected to fail.
+
+It is therefore a limit. `majority_relayed_late_by_all_peers_equals_a_fast_clock` gives a node identical inputs when its clock leads by 50 slots, and when its only peer repeats the majority's messages 50 slots late.
+A peer that knows of its lag could say so, but the attempt above shows that the node could then only report an old head.

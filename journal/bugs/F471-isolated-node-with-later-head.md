@@ -1,17 +1,20 @@
-# F471: A node without peers and with a later head took its signer's presence (fixed in part)
+# F471: A node without peers and with a later head took its signer's presence
 
-As in [F470](F470-isolated-node-takes-presence.md), the whole network restarts, and one node reaches its signer but no peer. If that node had a block that the others lacked,
+As in [F470](F470-isolated-node-takes-presence.md), the whole network restarts, and one node reaches its signer but no peer. If that node had a block that the others lacked, or was still current,
 it outranked them in every slot, so the signer's stake counted for no other node. Nothing slashable was signed.
 
-**Fix.** After 8 slots in which no attached node has its answer, all chains that justify the keys' recorded sources are equal, and get presence in round-robin order. The later block is
-then orphaned, as if its holder had lost power. A chain below those sources still yields: the keys could not vote on it, so its answer would only let a stale head be reported.
+| Option | Result |
+| --- | --- |
+| After 8 slots without an answer, rank all chains equally that justify the keys' sources | The first fix. An independent test showed two stalls that it left: only the isolated node justifies those sources, or that node is current |
+| Rank all chains equally; or rank each node by the stake that it reaches besides the signer's | Both abandon a chain that the keys have justified, and that can have finalized more. The others would then report an older chain |
+| **Forward chain requests between the signer's nodes** | Chosen. No chain is abandoned, and the first fix is deleted |
 
-Passing the missing blocks through the signer was rejected without a measurement, since the signer has no chain.
+The wrong guess was that the signer cannot pass on blocks because it has no chain. It needs none. Once a node has had no answer for 8 slots, it and each other node become peers for `Service::Chain`, and the signer forwards their
+opaque requests and responses. Sync then fetches and verifies as from any peer. A session receives at most 64 such messages and about 16 MiB in a slot, so a hostile node cannot fill another's queue.
 
-**Open.** An independent test on processes, with half of the stake in the signer, showed two stalls that last until the isolation ends or the node is stopped:
+With equal chains, the round-robin order of F470 applies. For that, presence now ranks only a node's blocks, and no longer its answer.
 
-- The keys have voted with a source that only the isolated node justifies. No other chain could get their votes.
-- The isolated node restarts within four slots, and its marker makes it current. Presence for a waiting node would then vouch for one chain while the keys vote for another.
-  The signer would have to rank each side by the stake that it reaches besides the signer's own. `known_issues::a_current_node_without_peers_gets_every_nomination` shows it.
+Finalized blocks do not pass the tunnel, since the history service serves them. If the signer has two thirds of the stake and finalizes new blocks on its isolated node while the others are down, they wait for the heal, like any minority.
 
-**Test.** `node_with_a_later_head_and_no_answer_yields_to_the_chains_on_which_the_keys_can_vote`.
+**Tests.** `node_that_reaches_only_its_signer_keeps_no_other_node_waiting` in the simulator, `node_without_an_answer_gets_nominations_only_on_a_chain_as_good_as_that_of_a_current_one`,
+`signer_forwards_a_bounded_number_of_messages_and_only_for_a_node_that_gets_no_answer`.

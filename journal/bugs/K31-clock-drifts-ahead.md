@@ -6,7 +6,10 @@ A current node now waits as after a jump if new majority votes have trailed its 
 
 Test: `clock_that_drifts_ahead_of_the_majority_locks_no_validator_out`, in which the clock gains 80 slots. It was not run on processes. Cost: a node whose every link delays all traffic by over three slots stops reporting.
 
-## What stays open
+## The limit
 
 If the drifting nodes have over a third of the stake, there are no majority votes, and they [stop only at a lead of over 32 slots](F146-clock-lead-over-an-epoch.md). With over half, only peers' claims remain, and a false claim would then stop any node.
-`clock_that_drifts_ahead_with_over_half_of_the_stake_locks_no_validator_out` is expected to fail. Nothing slashable is signed.
+Nothing slashable is signed.
+
+The minority's signed votes do not help either. `fast_clock_of_the_majority_equals_slow_clocks_of_the_rest` gives a node with 60% of the stake identical inputs while its own clock gains, and while the others' loses.
+If it stopped in the second run, slow clocks of under half of the stake would halt the chain, against the fault model. Only a source of time outside the network tells the two apart.
