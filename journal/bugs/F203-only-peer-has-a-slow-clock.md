@@ -7,5 +7,5 @@ The peer holds the majority's blocks back until its own clock reaches them. The 
 An attempt made a peer that knows of its lag clear `is_current` in its status, and stopped a node only beside a current peer. The node in the test then went on, and reported the head of slot 55 while the network's was of slot 105.
 That replaces a wait with an outdated answer, so it was undone. The node cannot get a newer head from that peer.
 
-It is therefore a limit. `majority_relayed_late_by_all_peers_equals_a_fast_clock` gives a node identical inputs when its clock leads by 50 slots, and when its only peer repeats the majority's messages 50 slots late.
+It is therefore a limit. `majority_relayed_late_by_all_peers_equals_a_fast_clock` gives a node identical inputs when its clock leads by 100 slots, and when its only peer repeats the majority's messages 100 slots late.
 A peer that knows of its lag could say so, but the attempt above shows that the node could then only report an old head.

@@ -212,14 +212,16 @@ fn fast_clock_of_the_majority_equals_slow_clocks_of_the_rest() {
     assert_eq!(has_voted, [true, false]);
 }
 
-/// Host 1's clock is 50 slots ahead of its only peer's. Either that is a lead, or the real majority is host 2, and
-/// the peer only repeats its messages 50 slots later.
+/// Host 1's clock is 100 slots ahead of its only peer's. Either that is a lead, or the real majority is host 2, and
+/// the peer only repeats its messages 100 slots later.
 #[test]
 fn majority_relayed_late_by_all_peers_equals_a_fast_clock() {
     let [relayed, fast] = [false, true].map(|is_clock_fast| {
         let mut network = Network::before_genesis(&[85, 15, 0]);
         network.hosts.iter_mut().for_each(|host| host.is_boot_clock_offset = true);
-        network.hosts[0].clock_offset_slots = -50;
+        network.hosts[0].clock_offset_slots = -100;
+        // Its own fork would enter the peer's blocks.
+        network.hosts[1].edit_blocks = Some(Vec::clear);
         (network.hosts[1].side, network.hosts[1].inputs) = (1, Some(Vec::new()));
         (network.hosts[2].side, network.hosts[2].keys) = (2, network.hosts[0].keys.clone());
         let directories = Directories::default();
@@ -229,9 +231,9 @@ fn majority_relayed_late_by_all_peers_equals_a_fast_clock() {
         network.restore_node(2, directories);
         if is_clock_fast {
             network.stop_node(2);
-            network.shift_real_time(-50 * 12);
+            network.shift_real_time(-100 * 12);
         }
-        network.run_slots(54);
+        network.run_slots(104);
         network.hosts[1].side = 0;
         network.run_slots(24);
         network

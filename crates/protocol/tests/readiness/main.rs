@@ -387,3 +387,31 @@ fn presence_requests_cost_one_round_in_a_slot() {
     };
     assert_eq!([0, 1, 100].map(&mut count_messages), [0, 2, 2]);
 }
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// The received bytes stand in for CPU time. A host without idle time handles two steady slots' input in two slots.
+    #[test]
+    #[should_panic(expected = "the heal takes more work than two steady slots")]
+    fn heal_takes_no_more_work_than_two_steady_slots() {
+        let mut network = Network::new(&[20, 80]);
+        let count_received_bytes = |network: &mut Network| {
+            network.hosts[0].inputs = Some(Vec::new());
+            network.run_slots(2);
+            network.hosts[0].inputs.iter().flatten().map(|(_, body)| body.len()).sum::<usize>()
+        };
+        network.run_slots(8);
+        let steady_bytes = count_received_bytes(&mut network);
+        network.hosts[0].side = 1;
+        network.run_slots(5);
+        network.hosts[0].side = 0;
+        let heal_bytes = count_received_bytes(&mut network);
+        assert_eq!(network.get_snapshot(0).head, network.get_snapshot(1).head);
+        assert!(
+            heal_bytes <= steady_bytes * 3 / 2,
+            "the heal takes more work than two steady slots"
+        );
+    }
+}

@@ -366,3 +366,17 @@ fn idle_handshakes_give_way_after_the_grace_period() {
     star.exchange_packets(TIMEOUT + HANDSHAKE_GRACE_PERIOD);
     assert_eq!(star.count_handshakes(), 0);
 }
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// 50 handshakes take about as much CPU time as a follower's slot.
+    #[test]
+    #[should_panic(expected = "the rate of handshakes has no limit")]
+    fn one_host_completes_few_handshakes_in_a_second() {
+        let mut star = Star::new();
+        (0..200).for_each(|_| _ = star.connect_client());
+        assert!(star.now >= Duration::from_secs(1), "the rate of handshakes has no limit");
+    }
+}

@@ -61,9 +61,9 @@ impl BuilderMachine {
             let Some(round) = &mut state.round else {
                 if round_time.is_some()
                     && state.last_round_time != round_time
-                    && monotonic >= state.earliest_round_time
+                    && monotonic.abs_diff(state.last_round_monotonic) >= min_interval
                 {
-                    state.earliest_round_time = monotonic + min_interval;
+                    state.last_round_monotonic = monotonic;
                     let id =
                         self.outbox.send_request(node, Request::GetParents(slot), Purpose::Round);
                     state.last_round_time = round_time;

@@ -64,8 +64,8 @@ struct NodeState {
     cache: BranchCache,
     round: Option<Round>,
     last_round_time: Option<Timestamp>,
-    /// On the monotonic clock. A round's result decides whether the node's time counts, and so can move `now`.
-    earliest_round_time: Duration,
+    /// When that round began. Its result decides whether the node's time counts, and so can move `now`.
+    last_round_monotonic: Duration,
     watch: BlockWatch,
     uplink: Uplink,
     record_fetch: RecordFetch,

@@ -243,6 +243,25 @@ fn joiner_reaches_the_head_of_a_peer_that_has_no_proof_of_its_finality() {
 /// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
 mod known_issues {
     use super::*;
+    use crate::chain::limits::{FORK_BLOCK_SLOTS, MAX_FORK_BUDGET_SLOTS};
+
+    /// The imports of one slot stand in for its CPU time.
+    #[test]
+    #[should_panic(expected = "claimed heads exceed the fork budget")]
+    fn forks_that_peers_claim_as_heads_stay_within_the_fork_budget() {
+        let blocks = build_unfinalized_chain(100, 10);
+        let (builder, chain) = (create_builder(), &mut Host::new(101, &blocks).importer.chain);
+        for (parent, number) in blocks[..99].iter().cycle().zip(0_u64..600) {
+            let graffiti = Root::left_padding_from(&number.to_be_bytes());
+            let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+            let built = builder.fork_at(parent.state.clone()).build_block(&options).unwrap();
+            chain.import_block(built.block, 101, true).unwrap();
+        }
+        let fork_count = (chain.iter_blocks(1).count() - blocks.len()) as u64;
+        // A proposer's second block of a slot is free.
+        let max_count = 99 + MAX_FORK_BUDGET_SLOTS / FORK_BLOCK_SLOTS;
+        assert!(fork_count <= max_count, "claimed heads exceed the fork budget: {fork_count}");
+    }
 
     #[test]
     #[should_panic(expected = "the winning branch takes over two slots")]
