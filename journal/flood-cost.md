@@ -34,6 +34,8 @@ A follower's slot takes about 50 ms, and a fork block with its payload, its repl
 Repair spreads the union of what all nodes have taken, so the cost could grow with the network. Among 24 nodes with 2 s slots, a follower needed 67 ms without a flood, 88 with `old-votes` and 119 with `stale-forks`.
 That build had already halved the age of a usual vote to 4 slots, and charged 8 units instead of 3 for another.
 
+Honest votes then exceeded that budget, so unusual votes now have [their own](bugs/F630-honest-votes-exceed-the-fork-budget.md).
+
 ## Ignored messages: muting
 
 | Option | Why not |
