@@ -16,6 +16,7 @@ use cassowary_types::p2p::NetworkCommand;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use super::machines::{MachinePort, Machines};
 use super::workload::{Application, SlotPlan, TOPICS};
 use crate::hostile::relay::RelayBehaviour;
 use crate::simulator::SLOT_DURATION;
@@ -56,6 +57,7 @@ pub struct RelayNode<App = Application> {
     pub earlier_counts: (u64, u64),
     host: HostIndex,
     behaviour: Option<RelayBehaviour>,
+    port: MachinePort,
     /// The datagrams in the downlink's queue, each with its delivery time and its sender.
     downlink: VecDeque<(Timestamp, HostIndex, BytesMut)>,
     deadline: Timestamp,
@@ -64,6 +66,7 @@ pub struct RelayNode<App = Application> {
 pub struct Cluster<'a, App = Application> {
     pub now: Timestamp,
     pub nodes: Vec<RelayNode<App>>,
+    pub machines: Machines,
     inboxes: Vec<Mutex<Inbox>>,
     topology: &'a Topology,
 }
@@ -78,12 +81,13 @@ impl<'a, App: Workload> Cluster<'a, App> {
             earlier_counts: (0, 0),
             host,
             behaviour: None,
+            port: MachinePort::default(),
             downlink: Default::default(),
             deadline: Timestamp::MAX,
         };
         let nodes: Vec<_> = (0..topology.hosts.len()).map(create_node).collect();
         let inboxes = nodes.iter().map(|_| Mutex::default()).collect();
-        Self { now: SLOT_DURATION, nodes, inboxes, topology }
+        Self { now: SLOT_DURATION, nodes, machines: Machines::default(), inboxes, topology }
     }
 
     pub fn set_behaviour(&mut self, hosts: &[HostIndex], behaviour: RelayBehaviour) {
@@ -118,12 +122,14 @@ impl<'a, App: Workload> Cluster<'a, App> {
     pub fn run_for(&mut self, duration: Duration) -> Result<()> {
         let end_time = self.now + duration;
         while self.now < end_time {
-            self.now = end_time.min(self.now + MIN_DELAY);
-            let Self { now, inboxes, topology, nodes } = self;
+            let window = MIN_DELAY.min(end_time - self.now);
+            self.now += window;
+            let Self { now, inboxes, topology, nodes, machines } = self;
             nodes.par_iter_mut().with_max_len(8).try_for_each_init(Vec::new, |buffer, node| {
                 node.run_until(*now, inboxes, topology, buffer)
                     .with_context(|| format!("node {} at {now:?}", node.host))
             })?;
+            machines.finish_window(nodes.iter_mut().map(|node| &mut node.port), window);
         }
         Ok(())
     }
@@ -134,11 +140,11 @@ impl<'a, App: Workload> Cluster<'a, App> {
 }
 
 impl Cluster<'_> {
-    pub fn start_slot(&mut self, plan: &Arc<SlotPlan>, has_bls_delays: bool) {
+    pub fn start_slot(&mut self, plan: &Arc<SlotPlan>, cpu_factor: u32) {
         for node in &mut self.nodes {
             let counters = node.access.counters;
             node.earlier_counts = (counters.received_bytes, counters.received_count);
-            node.application.start_slot(node.host, plan, has_bls_delays);
+            node.application.start_slot(node.host, plan, cpu_factor);
             node.deadline = self.now;
         }
     }
@@ -152,13 +158,14 @@ impl<App: Workload> RelayNode<App> {
         topology: &Topology,
         buffer: &mut Vec<u8>,
     ) -> Result<()> {
-        let Self { host, access, downlink, application, deadline, .. } = self;
+        let Self { host, access, port, downlink, application, deadline, .. } = self;
         let link = &topology.hosts[*host].link;
         let mut arrivals =
             Vec::from_iter(inboxes[*host].lock().extract_if(.., |(time, ..)| *time < end_time));
         arrivals.sort_by_key(|(time, sender, _)| (*time, *sender));
         for (time, sender, datagram) in arrivals {
             let time = access.pass_downlink(time, datagram.len(), link);
+            let time = time.and_then(|time| port.pass_queue(time, false));
             downlink.extend(time.map(|time| (time, sender, datagram)));
         }
         let Some(core) = &mut self.core else {
@@ -191,6 +198,7 @@ impl<App: Workload> RelayNode<App> {
                 while !batch.is_empty() {
                     let datagram = batch.split_to(transmit.segment_size.min(batch.len()));
                     let time = access.pass_uplink(now, datagram.len(), link);
+                    let time = time.and_then(|time| port.pass_queue(time, true));
                     let time = time.and_then(|time| access.pass_path(time, path));
                     inbox.extend(time.map(|time| (time, *host, datagram)));
                 }

@@ -2,11 +2,13 @@
 //! without a chain. It measures how fast blocks, payloads and PTC votes spread.
 
 pub(super) mod cluster;
+mod machines;
 mod report;
 #[cfg(test)]
 mod tests;
 mod workload;
 
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::cluster::Cluster;
+use self::machines::Machines;
 pub use self::report::PropagationReport;
 use self::report::Samples;
 use self::workload::{REVEAL_OFFSET, SlotPlan, Voters};
@@ -77,9 +80,19 @@ pub struct PropagationOptions {
     /// Kills those nodes 100 ms before the reveal instead.
     #[arg(long)]
     pub kill_at_reveal: bool,
-    /// Each node takes as long to verify messages as it would under BLS.
+    /// Each node takes as long to verify and import messages as it would under BLS with a million validators.
     #[arg(long)]
     pub bls_delays: bool,
+    /// Multiplies those times, as when that many nodes share a core.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1, requires = "bls_delays")]
+    pub cpu_slowdown: u8,
+    /// The nodes whose datagrams share one machine's queue. Default: no such queue.
+    #[arg(long, value_name = "COUNT")]
+    pub nodes_per_machine: Option<NonZeroUsize>,
+    /// The datagrams that the fastest such machine passes in a second, in both directions together. The slowest
+    /// passes half as many.
+    #[arg(long, value_name = "COUNT", default_value = "100000", requires = "nodes_per_machine")]
+    pub machine_datagram_rate: NonZeroU32,
     /// Selects the topology and the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -147,7 +160,12 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
     let mut cluster = Cluster::new(&topology);
     cluster.set_behaviour(&silent_hosts, RelayBehaviour::Silent);
     cluster.set_behaviour(&lying_hosts, RelayBehaviour::Lying);
+    if let Some(count) = options.nodes_per_machine {
+        let machine_count = options.node_count.div_ceil(count.get());
+        cluster.machines = Machines::new(machine_count, options.machine_datagram_rate.get());
+    }
     cluster.start_nodes()?;
+    let cpu_factor = u32::from(options.bls_delays) * u32::from(options.cpu_slowdown);
     let kill_offset =
         if options.kill_at_reveal { REVEAL_OFFSET } else { SLOT_DURATION } - KILL_LEAD_TIME;
     let mut run_slot =
@@ -158,7 +176,7 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
             let plan =
                 SlotPlan::new(cluster.now, hosts, payload_bytes, mode, &voters, &mut random)?;
             let plan = Arc::new(plan);
-            cluster.start_slot(&plan, options.bls_delays);
+            cluster.start_slot(&plan, cpu_factor);
             cluster.run_for(kill_offset)?;
             cluster.kill_nodes(killed_hosts);
             cluster.run_for(SLOT_DURATION - kill_offset).map(|()| plan)
@@ -182,6 +200,7 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
                 run_slot(&mut cluster, 0, &samples.hosts, killed_before_slot)?;
                 samples.record_empty_slot(&cluster);
             }
+            tracing::info!(payload_bytes, slot_index, "measuring a slot");
             let plan = run_slot(&mut cluster, payload_bytes, &samples.hosts, killed_in_slot)?;
             samples.record_slot(&cluster, &plan);
             killed_hosts.iter().for_each(|host| cluster.start_node(*host));

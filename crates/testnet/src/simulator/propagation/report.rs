@@ -13,6 +13,8 @@ use super::workload::{BLOCK_BYTES, REVEAL_OFFSET, SlotPlan, Voters};
 use crate::checker::Distribution;
 use crate::simulator::scenario::HostIndex;
 
+const MAX_AGGREGATE_SAMPLE_HOST_COUNT: usize = 500;
+
 /// Over all honest nodes and measured slots. A message that did not arrive in its slot is missing.
 #[derive(Debug, Serialize)]
 pub struct Latency {
@@ -40,7 +42,11 @@ pub struct SizeReport {
     /// What a node receives beyond a slot with an empty payload, in payloads. It includes headers,
     /// parity and acknowledgements.
     pub received_copies: f64,
+    /// The datagrams that a node receives in a slot.
+    pub received_datagrams: f64,
     pub seat_votes: SeatVotes,
+    /// From an aggregate's publication to its verdict at a sample of the nodes, if that is within the slot.
+    pub aggregate_ms: Distribution,
 }
 
 #[derive(Debug, Serialize)]
@@ -64,6 +70,8 @@ pub struct Samples<'a> {
     latencies: [Vec<(Option<Duration>, Duration)>; 3],
     /// By measured slot.
     extra_bytes: Vec<f64>,
+    datagram_counts: Vec<f64>,
+    aggregate_delays_ms: Vec<f64>,
     seat_votes: Vec<SeatVotes>,
     empty_slot_bytes: f64,
     empty_slot_datagrams: f64,
@@ -71,6 +79,14 @@ pub struct Samples<'a> {
 
 fn get_slot_bytes(node: &RelayNode) -> u64 {
     node.access.counters.received_bytes - node.earlier_counts.0
+}
+
+fn count_slot_datagrams(node: &RelayNode) -> u64 {
+    node.access.counters.received_count - node.earlier_counts.1
+}
+
+fn compute_average(values: &[f64]) -> f64 {
+    values.iter().sum::<f64>() / values.len() as f64
 }
 
 fn summarize_latencies(samples: &[(Option<Duration>, Duration)]) -> Latency {
@@ -96,6 +112,8 @@ impl<'a> Samples<'a> {
             voters,
             latencies,
             extra_bytes,
+            datagram_counts: Vec::new(),
+            aggregate_delays_ms: Vec::new(),
             seat_votes: Vec::new(),
             empty_slot_bytes,
             empty_slot_datagrams,
@@ -109,9 +127,7 @@ impl<'a> Samples<'a> {
 
     pub fn record_empty_slot(&mut self, cluster: &Cluster) {
         self.empty_slot_bytes = self.compute_mean(cluster, get_slot_bytes);
-        self.empty_slot_datagrams = self.compute_mean(cluster, |node| {
-            node.access.counters.received_count - node.earlier_counts.1
-        });
+        self.empty_slot_datagrams = self.compute_mean(cluster, count_slot_datagrams);
     }
 
     pub fn record_slot(&mut self, cluster: &Cluster, plan: &SlotPlan) {
@@ -152,6 +168,10 @@ impl<'a> Samples<'a> {
                 / (2 * PTC_SIZE) as f64,
         });
         self.extra_bytes.push(self.compute_mean(cluster, get_slot_bytes) - self.empty_slot_bytes);
+        self.datagram_counts.push(self.compute_mean(cluster, count_slot_datagrams));
+        let hosts = self.hosts.iter().take(MAX_AGGREGATE_SAMPLE_HOST_COUNT);
+        let delays = hosts.flat_map(|host| &cluster.nodes[*host].application.aggregate_delays);
+        self.aggregate_delays_ms.extend(delays.map(|delay| delay.as_secs_f64() * 1e3));
     }
 
     /// Summarizes the slots since the last call.
@@ -171,8 +191,9 @@ impl<'a> Samples<'a> {
             block: summarize_latencies(&block),
             reveal_to_stored: summarize_latencies(&payload),
             reveal_to_full_head: summarize_latencies(&full_head),
-            received_copies: extra_bytes.iter().sum::<f64>()
-                / (extra_bytes.len() * payload_bytes) as f64,
+            received_copies: compute_average(&extra_bytes) / payload_bytes as f64,
+            received_datagrams: compute_average(&std::mem::take(&mut self.datagram_counts)),
+            aggregate_ms: Distribution::new(std::mem::take(&mut self.aggregate_delays_ms)),
         }
     }
 
@@ -227,6 +248,13 @@ impl std::fmt::Display for PropagationReport {
                 formatter,
                 "  {message_count:.0} PTC and sync votes cover {coverage_percent:.2}% of the seats, \
                  and take {bls_ms:.0} ms to verify under BLS"
+            )?;
+            let Distribution { p50, p99, .. } = size.aggregate_ms;
+            writeln!(
+                formatter,
+                "  a node receives {:.0} datagrams a slot, and an aggregate after {p50:.0} ms \
+                 (p99 {p99:.0})",
+                size.received_datagrams
             )?;
         }
         write!(

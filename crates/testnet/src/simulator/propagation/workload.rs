@@ -30,6 +30,12 @@ const AGGREGATE_BYTES: [usize; 2] = [122, 128];
 /// The time to verify BLS signatures together, as the `signature_cost` example measures it.
 const BLS_BATCH_DURATION: Duration = Duration::from_micros(1200);
 const BLS_SIGNATURE_DURATION: Duration = Duration::from_micros(170);
+/// From a block's verdict to the head, with a million validators.
+const BLOCK_IMPORT_DURATION: Duration = Duration::from_micros(4500);
+/// From the last part of a payload until it is stored: its signature and fsync, and for each KiB its decryption,
+/// decompression and hash.
+const PAYLOAD_IMPORT_DURATION: Duration = Duration::from_micros(2000);
+const PAYLOAD_KIB_DURATION: Duration = Duration::from_micros(5);
 
 /// By host: its PTC seats. Each of these hosts also sends a sync vote, and every second one an
 /// aggregate.
@@ -64,6 +70,9 @@ pub struct SlotPlan {
     pub builder: HostIndex,
     /// The length of the messages that reveal the payload.
     pub reveal_bytes: usize,
+    payload_bytes: usize,
+    /// When each aggregate is published.
+    aggregate_times: BTreeMap<Bytes, Timestamp>,
     slot: Slot,
     block: Bytes,
     /// The messages that a node needs to store the payload.
@@ -147,7 +156,8 @@ impl SlotPlan {
             Topic::Bid,
             bid.into(),
         );
-        let vote_data = draw_bytes(AGGREGATE_BYTES[1], random);
+        let (vote_data, mut aggregate_times) =
+            (draw_bytes(AGGREGATE_BYTES[1], random), BTreeMap::new());
         for (rank, (&host, seats)) in voters.0.iter().enumerate() {
             let vote = PayloadAttestation {
                 aggregation_bits: seats.clone(),
@@ -160,8 +170,9 @@ impl SlotPlan {
             add_publication(host, Trigger::Block, Topic::SyncVote, vote.as_ssz_bytes().into());
             if rank % 2 == 0 {
                 let time = start_time + SLOT_DURATION * (4 + rank as u32 % 3) / 12;
-                let body =
+                let body: Bytes =
                     [draw_bytes(AGGREGATE_BYTES[0], random), vote_data.clone()].concat().into();
+                aggregate_times.insert(body.clone(), time);
                 add_publication(host, Trigger::Time(time), Topic::Aggregate, body);
             }
         }
@@ -175,6 +186,8 @@ impl SlotPlan {
             proposer,
             builder,
             reveal_bytes,
+            payload_bytes,
+            aggregate_times,
             slot,
             block,
             payload_parts,
@@ -183,7 +196,7 @@ impl SlotPlan {
     }
 }
 
-/// One node's state in one slot. It takes no time to store a message.
+/// One node's state in one slot.
 #[derive(Default)]
 pub struct Application {
     pub block_time: Option<Timestamp>,
@@ -198,16 +211,21 @@ pub struct Application {
     /// What the received PTC votes and sync votes would take to verify under BLS.
     pub seat_vote_duration: Duration,
     pub seat_vote_count: u64,
-    has_bls_delays: bool,
+    /// From the publication of each of the slot's aggregates to its verdict.
+    pub aggregate_delays: Vec<Duration>,
+    /// Multiplies the durations of verification and import. With 0, they take no time.
+    cpu_factor: u32,
+    /// The end of the running import. No batch starts before it.
+    busy_until: Timestamp,
     /// The messages that are being verified, until `verified_at`.
     batch: Vec<(MessageId, Topic, Bytes)>,
     verified_at: Timestamp,
 }
 
 impl Application {
-    pub fn start_slot(&mut self, host: HostIndex, plan: &Arc<SlotPlan>, has_bls_delays: bool) {
+    pub fn start_slot(&mut self, host: HostIndex, plan: &Arc<SlotPlan>, cpu_factor: u32) {
         *self = Self {
-            has_bls_delays,
+            cpu_factor,
             batch: std::mem::take(&mut self.batch),
             plan: plan.clone(),
             publications: plan.publications.get(&host).cloned().unwrap_or_default(),
@@ -276,7 +294,13 @@ impl Application {
         self.seat_vote_count += vote_count as u64;
         self.seat_vote_duration += compute_duration(vote_count);
         let duration = compute_duration(self.batch.len() - unsigned_count);
-        self.verified_at = now + duration * u32::from(self.has_bls_delays);
+        self.verified_at = now.max(self.busy_until) + duration * self.cpu_factor;
+    }
+
+    /// Returns when an import that takes `duration` ends.
+    fn start_import(&mut self, duration: Duration, now: Timestamp) -> Timestamp {
+        self.busy_until = now.max(self.busy_until) + duration * self.cpu_factor;
+        self.busy_until
     }
 
     fn import_message(&mut self, topic: Topic, body: &Bytes, now: Timestamp) -> Result<Verdict> {
@@ -299,19 +323,23 @@ impl Application {
             }
             *known_seats = known_seats.union(&seats);
         }
-        if topic == Topic::Block && *body == self.plan.block {
-            self.block_time.get_or_insert(now);
+        if topic == Topic::Block && *body == self.plan.block && self.block_time.is_none() {
+            self.block_time = Some(self.start_import(BLOCK_IMPORT_DURATION, now));
+        } else if topic == Topic::Aggregate {
+            self.aggregate_delays.extend(self.plan.aggregate_times.get(body).map(|it| now - *it));
         }
         let part_count = self.missing_parts.len();
         self.missing_parts.retain(|part| (part.1, &part.2) != (topic, body));
         if part_count > 0 && self.missing_parts.is_empty() {
-            self.payload_time = Some(now);
+            let kib_count = (self.plan.payload_bytes / 1024) as u32;
+            let duration = PAYLOAD_IMPORT_DURATION + PAYLOAD_KIB_DURATION * kib_count;
+            self.payload_time = Some(self.start_import(duration, now));
         }
         if self.full_head_time.is_none()
             && self.block_time.and(self.payload_time).is_some()
             && self.ptc_seats.num_set_bits() > PTC_SIZE / 2
         {
-            self.full_head_time = Some(now);
+            self.full_head_time = Some(now.max(self.busy_until));
         }
         Ok(Verdict::Accept)
     }
