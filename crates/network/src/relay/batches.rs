@@ -46,7 +46,9 @@ impl Class {
             Self::Immediate => return Duration::ZERO,
             Self::PtcVote => 1200,
             Self::Bid => 120,
-            Self::SubnetVote | Self::Aggregate => 40,
+            Self::SubnetVote => 40,
+            // A subnet's later roles wait for its aggregate.
+            Self::Aggregate => 80,
             Self::Background => 8,
         };
         config.slot_duration / batches_per_slot
@@ -151,7 +153,7 @@ impl Relay {
     }
 
     /// Queues a valid message. An aggregate or an urgent message of this node leaves at once, and
-    /// none waits longer than an aggregate of another node.
+    /// none waits longer than a subnet vote of another node.
     pub(super) fn queue_forwarding(
         &mut self,
         class: Class,
@@ -162,7 +164,7 @@ impl Relay {
         let batch = &mut self.batches[class as usize];
         let delay = match is_own && (class.is_urgent() || class == Class::Aggregate) {
             true => Duration::ZERO,
-            false => class.get_delay(&self.config).min(Class::Aggregate.get_delay(&self.config)),
+            false => class.get_delay(&self.config).min(Class::SubnetVote.get_delay(&self.config)),
         };
         batch.accepted.push(message);
         batch.send_at = Some(batch.send_at.map_or(now + delay, |time| time.min(now + delay)));

@@ -448,7 +448,7 @@ impl Pools {
             .min()
     }
 
-    /// Applies and returns the aggregates that are due at `now` and the newly detected slashings.
+    /// Applies and returns the aggregates and repeated votes that are due at `now`, and the newly detected slashings.
     pub(crate) fn take_due_messages(
         &mut self,
         chain: &mut Chain,
@@ -458,10 +458,14 @@ impl Pools {
         self.collect_evidence(chain);
         let config = chain.get_config();
         let mut messages = self.presence.take_due_aggregates(config.signature_scheme, now);
-        for attestation in self.subnet_votes.take_due_aggregates(config, &self.attestations, now) {
-            if to_outcome(self.add_counted_aggregate(chain, &attestation))? == GossipOutcome::Accept
+        for (topic, attestation) in
+            self.subnet_votes.take_due_messages(config, &self.attestations, now)
+        {
+            if topic != Topic::Aggregate
+                || to_outcome(self.add_counted_aggregate(chain, &attestation))?
+                    == GossipOutcome::Accept
             {
-                messages.push((Topic::Aggregate, attestation.as_ssz_bytes()));
+                messages.push((topic, attestation.as_ssz_bytes()));
             }
         }
         let slashings = self.proposer_slashings.take_unpublished();

@@ -1,14 +1,16 @@
 //! Subnet votes, and the schedule on which they become aggregates.
 //!
-//! Three roles take turns, a twelfth of a slot apart. Each publishes only votes that no known
-//! aggregate covers, so aggregates are disjoint and a block can merge them into one attestation.
-//! Voters that find many such votes publish the same sum of them in place of their own, so the
-//! number of aggregates does not follow the number of nodes.
+//! A subnet's primary aggregator publishes the votes that no known aggregate covers. If a vote stays uncovered,
+//! its voter sends it to the subnet again, then the backup publishes it, and at last the voter does. Each waits until
+//! an aggregate can have crossed 10,000 nodes, so aggregates are disjoint and a block can merge them into one
+//! attestation. Voters that find many such votes publish the same sum of them in place of their own, so the
+//! number of aggregates does not follow the number of nodes. See `journal/vote-aggregation.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cassowary_types::p2p::Topic;
 use cassowary_types::{
     Attestation, AttestationData, NetworkConfig, PositionSet, Slot, Timestamp, ValidatorIndex,
 };
@@ -19,24 +21,24 @@ use super::limits::{MAX_FORWARDED_VOTES, MAX_SEPARATE_VOTE_COUNT, MAX_SUBNET_GRO
 use super::outcome::{Validation, count_limit_drop, ignore_unless, reject_unless};
 use crate::chain::{Chain, Subnets};
 
-/// Twelfths of a slot between two turns of one role.
-const TURN_INTERVAL_TWELFTHS: u32 = 6;
+/// The primary's turns in each slot. All subnets and slots share them, so a node verifies few batches.
+const TURN_TWELFTHS: [u32; 2] = [4, 8];
 /// The verifications of an aggregate on its way to another member of its subnet.
 const EXPECTED_HOP_COUNT: u32 = 4;
 
-/// A role's first turn, in twelfths of the vote's slot, and how long before a turn a vote must have
-/// arrived, in 24ths of a slot: long enough for the preceding roles to have had their turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Role {
-    first_turn_twelfths: u32,
-    minimum_age_24ths: u32,
+    /// From the primary's turn for a vote to this role's, in 24ths of a slot.
+    delay_24ths: u32,
     /// The earlier roles, each of whose aggregates can be late by the pool's extension.
     rank: u32,
 }
 
-const PRIMARY_AGGREGATOR: Role = Role { first_turn_twelfths: 4, minimum_age_24ths: 0, rank: 0 };
-const BACKUP_AGGREGATOR: Role = Role { first_turn_twelfths: 5, minimum_age_24ths: 2, rank: 1 };
-const VOTER: Role = Role { first_turn_twelfths: 6, minimum_age_24ths: 5, rank: 2 };
+const PRIMARY_AGGREGATOR: Role = Role { delay_24ths: 0, rank: 0 };
+/// A voter that repeats its vote on the subnet, in time for the primary's next turn.
+const REPEATER: Role = Role { delay_24ths: 4, rank: 0 };
+const BACKUP_AGGREGATOR: Role = Role { delay_24ths: 5, rank: 1 };
+const VOTER: Role = Role { delay_24ths: 12, rank: 2 };
 
 #[derive(Clone, Copy)]
 struct Timing<'a> {
@@ -52,14 +54,12 @@ impl Role {
         slot: Slot,
         arrival: Timestamp,
     ) -> Timestamp {
-        let first_turn = config.get_slot_time(slot, self.first_turn_twelfths);
-        let interval = config.get_slot_duration() * TURN_INTERVAL_TWELFTHS / 12;
-        let earliest = arrival + config.get_slot_duration() * self.minimum_age_24ths / 24;
-        let turn_count =
-            earliest.saturating_sub(first_turn).as_nanos().div_ceil(interval.as_nanos());
-        first_turn
+        let slot = slot.max(config.get_slot_at(arrival));
+        let turns = TURN_TWELFTHS.map(|twelfths| config.get_slot_time(slot, twelfths));
+        let next_slot_turn = turns[0] + config.get_slot_duration();
+        turns.into_iter().find(|turn| *turn >= arrival).unwrap_or(next_slot_turn)
+            + config.get_slot_duration() * self.delay_24ths / 24
             + extension * self.rank
-            + interval.saturating_mul(u32::try_from(turn_count).unwrap_or(u32::MAX))
     }
 }
 
@@ -75,6 +75,8 @@ struct PendingVote {
     aggregate: Aggregate,
     arrival: Timestamp,
     is_local: bool,
+    /// It is local, and has been sent to its subnet only once.
+    is_repeatable: bool,
 }
 
 /// The votes of one subnet for one `AttestationData`.
@@ -91,6 +93,13 @@ struct SubnetGroup {
 
 impl SubnetGroup {
     fn get_deadline(&self, timing: Timing) -> Option<Timestamp> {
+        let repeatable = self.pending.iter().find(|vote| vote.is_repeatable);
+        let repeat_time =
+            repeatable.map(|it| REPEATER.get_turn(timing, self.data.slot, it.arrival));
+        self.get_turn(timing).into_iter().chain(repeat_time).min()
+    }
+
+    fn get_turn(&self, timing: Timing) -> Option<Timestamp> {
         let (arrival, role) = (self.pending.first()?.arrival, self.role?);
         if role == PRIMARY_AGGREGATOR && self.signers.count_members() == self.member_count {
             return Some(arrival);
@@ -100,12 +109,24 @@ impl SubnetGroup {
 
     /// Returns the votes to publish in a turn at `now`.
     fn take_due_votes(&mut self, timing: Timing, now: Timestamp) -> Vec<PendingVote> {
-        if self.role != Some(VOTER) || self.pending.len() > MAX_SEPARATE_VOTE_COUNT {
+        let Some(role) = self.role else { return Vec::new() };
+        if role == PRIMARY_AGGREGATOR || self.pending.len() > MAX_SEPARATE_VOTE_COUNT {
             return std::mem::take(&mut self.pending);
         }
         let is_due =
-            |vote: &mut PendingVote| VOTER.get_turn(timing, self.data.slot, vote.arrival) <= now;
-        self.pending.extract_if(.., is_due).filter(|vote| vote.is_local).collect()
+            |vote: &mut PendingVote| role.get_turn(timing, self.data.slot, vote.arrival) <= now;
+        self.pending.extract_if(.., is_due).filter(|vote| vote.is_local || role != VOTER).collect()
+    }
+
+    /// Returns the local votes to send to the subnet again at `now`.
+    fn take_repeated_votes(&mut self, timing: Timing, now: Timestamp) -> Vec<Attestation> {
+        let due_votes = self.pending.iter_mut().filter(|vote| {
+            vote.is_repeatable && REPEATER.get_turn(timing, self.data.slot, vote.arrival) <= now
+        });
+        Vec::from_iter(due_votes.filter_map(|vote| {
+            vote.is_repeatable = false;
+            vote.aggregate.to_attestation(self.data)
+        }))
     }
 }
 
@@ -211,7 +232,12 @@ impl SubnetPool {
         // A signer can attach after the group's first vote.
         group.role = group.role.or(is_local.then_some(VOTER));
         if group.role.is_some() {
-            group.pending.push(PendingVote { aggregate, arrival: now, is_local });
+            group.pending.push(PendingVote {
+                aggregate,
+                arrival: now,
+                is_local,
+                is_repeatable: is_local,
+            });
             let deadlines = [self.next_deadline, group.get_deadline(timing)];
             self.next_deadline = deadlines.into_iter().flatten().min();
         }
@@ -222,27 +248,33 @@ impl SubnetPool {
         Ok(())
     }
 
-    /// Returns the aggregates that this node must publish at `now`.
-    pub fn take_due_aggregates(
+    /// Returns the aggregates and the repeated subnet votes that this node must publish at `now`.
+    pub fn take_due_messages(
         &mut self,
         config: &NetworkConfig,
         pool: &AttestationPool,
         now: Timestamp,
-    ) -> Vec<Attestation> {
+    ) -> Vec<(Topic, Attestation)> {
         let mut attestations = Vec::new();
         if self.next_deadline.is_none_or(|deadline| now < deadline) {
             return attestations;
         }
         let timing = self.get_timing(config, now);
-        for group in self.groups.values_mut().flatten() {
+        let groups = self
+            .groups
+            .iter_mut()
+            .flat_map(|((_, subnet), groups)| groups.iter_mut().map(|it| (*subnet, it)));
+        for (subnet, group) in groups {
             group.pending.retain(|vote| !pool.has_signers(&group.data, &vote.aggregate.signers));
-            if group.get_deadline(timing).is_some_and(|deadline| deadline <= now) {
+            if group.get_turn(timing).is_some_and(|turn| turn <= now) {
                 let votes = group.take_due_votes(timing, now);
                 let parts = votes.iter().map(|vote| &vote.aggregate);
                 let merged = merge_aggregates(parts, config.signature_scheme);
-                attestations
-                    .extend(merged.iter().filter_map(|part| part.to_attestation(group.data)));
+                let aggregates = merged.iter().filter_map(|part| part.to_attestation(group.data));
+                attestations.extend(aggregates.map(|it| (Topic::Aggregate, it)));
             }
+            let repeated_votes = group.take_repeated_votes(timing, now).into_iter();
+            attestations.extend(repeated_votes.map(|it| (Topic::SubnetVote(subnet), it)));
         }
         let groups = self.groups.values().flatten();
         self.next_deadline = groups.filter_map(|group| group.get_deadline(timing)).min();

@@ -118,7 +118,7 @@ fn block_promises_a_share_only_in_the_promised_slots() {
 fn late_aggregators_do_not_multiply_the_aggregates() {
     let mut cluster = Cluster::new(16, 2048);
     cluster.links = Box::new(|message, _| {
-        Some(Duration::from_secs(if message.topic == Topic::Aggregate { 7 } else { 0 }))
+        Some(Duration::from_secs(if message.topic == Topic::Aggregate { 11 } else { 0 }))
     });
     cluster.run_until(9);
     let aggregates = cluster.iter_published::<Attestation>(|topic| topic == Topic::Aggregate);
@@ -144,6 +144,28 @@ fn backlog_of_verification_delays_the_backup_and_the_voters() {
     let aggregates = cluster.iter_published::<Attestation>(|topic| topic == Topic::Aggregate);
     let count = aggregates.count();
     assert!((8..=2 * 8).contains(&count), "{count} aggregates in 8 slots");
+}
+
+/// The delays are those of 10,000 nodes. A quarter of the nodes' votes are lost when they are first sent.
+#[test]
+fn lost_votes_and_slow_aggregates_cost_one_further_aggregate() {
+    let mut cluster = Cluster::new(16, 2048);
+    let config = cluster.builder.get_config().clone();
+    cluster.links = Box::new(move |message, _| {
+        let is_early = message.time < config.get_slot_time(config.get_slot_at(message.time), 4);
+        match message.topic {
+            Topic::SubnetVote(_) if is_early && message.sender % 4 == 0 => None,
+            Topic::SubnetVote(_) => Some(Duration::from_millis(1000)),
+            Topic::Aggregate => Some(Duration::from_millis(1500)),
+            _ => Some(Duration::ZERO),
+        }
+    });
+    cluster.run_until(9);
+    let aggregates = cluster.iter_published::<Attestation>(|topic| topic == Topic::Aggregate);
+    // The backup publishes its own vote if that is lost.
+    let count = aggregates.count();
+    assert!((2 * 9..=5 * 9 / 2).contains(&count), "{count} aggregates in 9 slots");
+    assert!(cluster.get_blocks().iter().all(|block| count_votes(block) == 64));
 }
 
 #[test]
