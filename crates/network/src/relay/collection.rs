@@ -22,7 +22,7 @@ use super::wire::{Frame, get_topic_mask};
 use crate::limits::{MAX_COLLECTION_ROUNDS, MAX_VOTES_PER_ROUND};
 
 /// A path to a collector has only links up to this round trip.
-const MAX_LINK_ROUND_TRIP: Duration = Duration::from_millis(44);
+pub(super) const MAX_LINK_ROUND_TRIP: Duration = Duration::from_millis(44);
 const MAX_ROUTE_DELAY_MS: u16 = 64;
 /// What each hop adds to a route's delay, for verification.
 const HOP_DELAY_MS: u16 = 3;
@@ -33,6 +33,9 @@ const SYNC_WINDOWS_PER_SLOT: u32 = 40;
 const TIMEOUT_MARGINS_PER_SLOT: u32 = 120;
 /// A collector does not wait for more PTC votes once it holds this many seats.
 const FULL_AGGREGATE_SEAT_COUNT: usize = PTC_SIZE / 4;
+/// A *large* PTC vote adds this many seats before the majority. Few fit, so they wait for no batch and no timeout
+/// extension, and go to more peers.
+const LARGE_VOTE_SEAT_COUNT: usize = PTC_SIZE / 16;
 
 /// A sync vote is needed only by the next block, so its timeout allows more.
 const SYNC_MARGIN_FACTOR: u32 = 5;
@@ -143,6 +146,8 @@ struct Round {
     flooded_seats: PositionSet,
     /// Whether two of `flooded` cannot be merged, and neither contains the other.
     has_overlap: bool,
+    /// When the window of the collected PTC votes ends without the timeout extension. Only a large sum leaves then.
+    window_ends_at: Option<Timestamp>,
     updated_at: Timestamp,
 }
 
@@ -154,6 +159,19 @@ impl Round {
     /// Yields the pending votes of which this node is the collector.
     fn iter_collected(&self) -> impl Iterator<Item = &SeatVote> {
         self.iter_pending().filter(|it| it.receiver.is_none()).map(|it| &it.vote)
+    }
+
+    fn count_collected_seats(&self) -> usize {
+        self.iter_collected().map(|vote| vote.seats.count_members()).sum()
+    }
+
+    /// Returns when this node floods the sum of the collected PTC votes, if that is before any of them is due.
+    fn get_early_flood_time(&self) -> Option<Timestamp> {
+        match self.count_collected_seats() {
+            FULL_AGGREGATE_SEAT_COUNT.. => self.window_ends_at.and(Some(Timestamp::ZERO)),
+            LARGE_VOTE_SEAT_COUNT.. => self.window_ends_at,
+            _ => None,
+        }
     }
 }
 
@@ -247,9 +265,21 @@ impl Relay {
             .unwrap_or((own_route, None));
     }
 
+    /// See `LARGE_VOTE_SEAT_COUNT`.
+    pub(super) fn is_large_vote(&self, vote: &SeatVote) -> bool {
+        let (round, no_seats) = (self.collection.rounds.get(&vote.subject), PositionSet::default());
+        let flooded_seats = round.map_or(&no_seats, |round| &round.flooded_seats);
+        vote.subject.payload_present.is_some()
+            && flooded_seats.count_members() <= PTC_SIZE / 2
+            && vote.seats.count_difference(flooded_seats) >= LARGE_VOTE_SEAT_COUNT
+    }
+
     /// Returns the class of a flooded vote. A peer that gets what this node forwards has a PTC
     /// majority when this node has, so later votes are urgent only for a contributor's timeout.
     pub(super) fn select_vote_class(&self, vote: &SeatVote) -> Class {
+        if self.is_large_vote(vote) {
+            return Class::Immediate;
+        }
         let round = self.collection.rounds.get(&vote.subject);
         let mut pending = round.into_iter().flat_map(Round::iter_pending);
         let is_needed = vote.subject.payload_present.is_some()
@@ -282,13 +312,14 @@ impl Relay {
         else {
             return self.flood_message(topic, body, now);
         };
+        if topic == Topic::PtcVote && receiver.is_none() && round.count_collected_seats() == 0 {
+            round.window_ends_at = Some(now + window);
+        }
         round.contributions.push(Contribution { vote, sender, receiver, due_at: Some(due_at) });
-        let seat_count: usize = round.iter_collected().map(|it| it.seats.count_members()).sum();
-        self.collection.deadline = self.collection.deadline.into_iter().chain([due_at]).min();
+        let deadlines = [Some(due_at), round.get_early_flood_time(), self.collection.deadline];
+        self.collection.deadline = deadlines.into_iter().flatten().min().map(|it| it.max(now));
         if let Some(index) = receiver {
             self.send_frame(index, &Frame::Contribution(topic, body));
-        } else if topic == Topic::PtcVote && seat_count >= FULL_AGGREGATE_SEAT_COUNT {
-            self.flood_aggregate(subject, now);
         }
     }
 
@@ -351,7 +382,8 @@ impl Relay {
         let is_due = |it: &Contribution| it.due_at.is_some_and(|time| time <= now);
         let rounds = self.collection.rounds.iter();
         let rounds = rounds.filter(|(_, round)| {
-            round.iter_pending().any(|it| is_due(it) && it.receiver.is_none())
+            round.get_early_flood_time().is_some_and(|time| time <= now)
+                || round.iter_pending().any(|it| is_due(it) && it.receiver.is_none())
         });
         for subject in Vec::from_iter(rounds.map(|(subject, _)| *subject)) {
             self.flood_aggregate(subject, now);
@@ -378,7 +410,9 @@ impl Relay {
             it.due_at = it.due_at.filter(|time| *time > now);
             it.due_at
         });
-        self.collection.deadline = due_times.min();
+        let due_at = due_times.min();
+        let flood_times = self.collection.rounds.values().filter_map(Round::get_early_flood_time);
+        self.collection.deadline = flood_times.filter(|time| *time > now).chain(due_at).min();
     }
 }
 

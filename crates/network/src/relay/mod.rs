@@ -29,7 +29,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use self::batches::{Batch, Class, Forwarded};
 use self::cache::MessageCache;
 pub use self::collection::CollectorRoute;
-use self::collection::{Collection, SeatVote};
+use self::collection::{Collection, MAX_LINK_ROUND_TRIP, SeatVote};
 use self::counters::Counters;
 pub use self::peers::RelayFailures;
 use self::peers::{Peer, PeerIndex};
@@ -44,6 +44,8 @@ use crate::waiting::{Unpublished, Unvalidated, is_payload};
 /// Peers that get a local message without having asked for its topic.
 const SEED_COUNT: usize = 3;
 const URGENT_SEED_COUNT: usize = 6;
+/// Near peers that get a large PTC vote from the node at which it enters their region.
+const REGIONAL_SEED_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RelayConfig {
@@ -278,7 +280,7 @@ impl Relay {
         // The cache holds a vote that arrived in a flood and was ignored.
         let id = compute_content_id(topic, &body);
         match SeatVote::decode(topic, &body) {
-            Some(vote) if !self.messages.is_flooded(id) => {
+            Some(vote) if !self.messages.is_flooded(id) && !self.is_large_vote(&vote) => {
                 self.messages.insert_unvalidated(id, topic, now);
                 self.add_contribution(vote, None, now)
             }
@@ -294,7 +296,7 @@ impl Relay {
     fn accept_message(&mut self, topic: Topic, candidate: Candidate, now: Timestamp) {
         let Candidate { id, class, body, announcer, is_broadcast, .. } = candidate;
         let message = self.messages.insert_accepted(id, topic, body.clone(), now);
-        let is_own = message.senders.is_empty();
+        let (is_own, first_sender) = (message.senders.is_empty(), message.senders.first().copied());
         for index in &message.senders {
             if let Some(peer) = self.peers.get_mut(index) {
                 peer.delivered |= get_topic_mask(topic);
@@ -306,17 +308,20 @@ impl Relay {
             self.mark_preferred(index, topic, now);
         }
         self.observe_message(topic, id, &body, is_own, now);
+        let vote = SeatVote::decode(topic, &body);
+        let is_large_vote = vote.as_ref().is_some_and(|vote| self.is_large_vote(vote));
         // Further copies of a large block would queue on the uplink for longer than they save.
-        let is_critical = matches!(topic, Topic::Block | Topic::SealKey);
+        let is_critical = is_large_vote || matches!(topic, Topic::Block | Topic::SealKey);
         let may_broadcast = is_critical && body.len() <= MAX_BROADCAST_BYTES;
         let mut seeds = match (is_own, class) {
             (true, _) if is_critical => self.select_seeds(topic, usize::MAX),
             (true, _) if class.affects_head() => self.select_seeds(topic, URGENT_SEED_COUNT),
             (true, _) => self.select_seeds(topic, SEED_COUNT),
+            (false, _) if is_broadcast && is_large_vote => self.select_regional_seeds(first_sender),
             (false, _) if is_broadcast && may_broadcast => self.select_seeds(topic, usize::MAX),
             (false, _) => Vec::new(),
         };
-        if let Some(vote) = SeatVote::decode(topic, &body) {
+        if let Some(vote) = vote {
             seeds.extend(self.record_flooded_vote(vote, now));
         }
         let is_broadcast = is_own && may_broadcast;
@@ -327,6 +332,18 @@ impl Relay {
             now,
         );
         self.queue_announcement(class, id, now);
+    }
+
+    /// Returns the further receivers of a large PTC vote that `publisher` has broadcast.
+    fn select_regional_seeds(&mut self, publisher: Option<PeerIndex>) -> Vec<PeerIndex> {
+        let mut seeds = self.select_seeds(Topic::PtcVote, usize::MAX);
+        let is_regional = |index: &PeerIndex| {
+            self.peers.get(index).is_some_and(|peer| peer.get_round_trip() <= MAX_LINK_ROUND_TRIP)
+        };
+        let enters_region = publisher.is_some_and(|index| !is_regional(&index));
+        seeds.retain(|index| enters_region && is_regional(index));
+        seeds.truncate(REGIONAL_SEED_COUNT);
+        seeds
     }
 
     /// Returns the message's sender and topic, or `None` if `id` awaits no verdict.

@@ -159,7 +159,7 @@ pub enum Frame {
         stripes: StripeMask,
     },
     Routes(Vec<RouteUpdate>),
-    /// A block or a key from its publisher, which the receiver forwards to all its peers.
+    /// A block, a key or a large PTC vote from its publisher, which the receiver forwards to further peers.
     Broadcast(Topic, Bytes),
 }
 
