@@ -70,10 +70,13 @@ impl HistoryCoverage {
 
     /// Returns whether the history is incomplete without the payload of `slot`, if that is required.
     fn is_payload_urgent(&self, slot: Slot) -> bool {
+        // Beyond the retention, an inherited payload of no share may exist on no other node.
+        let is_repaired =
+            self.is_payload_archived(slot) || slot >= self.get_first_retained_payload_slot();
         slot >= self.get_first_backfilled_payload_slot()
-            || self
-                .get_entry(get_segment(slot))
-                .is_some_and(|entry| entry.damaged_payload_slots.contains(slot))
+            || is_repaired
+                && (self.get_entry(get_segment(slot)))
+                    .is_some_and(|entry| entry.damaged_payload_slots.contains(slot))
     }
 
     pub(super) fn is_payload_kept(&self, slot: Slot) -> bool {

@@ -156,7 +156,7 @@ impl PayloadStore {
                 segment.forget_records(&[record]);
                 Err(segment.describe_damage(&record))
             }
-            value => Ok(value),
+            value => Ok(segment.repair_header(&record).map(|()| value)?),
         }
     }
 

@@ -1,4 +1,4 @@
-//! The payloads of 1,024 slots: an append-only data file, and an index file that caches its headers.
+//! The payloads of 256 slots: an append-only data file, and an index file that caches its headers.
 //!
 //! An index entry says what a range of the data file holds, and is written only once that range is durable.
 //! A load searches every range without an entry for authenticated headers, so entries need no fsync.
@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use super::record::{PayloadHeader, PayloadKey, Record, build_header};
 use super::{DATA_SUFFIX, INDEX_SUFFIX, get_file_name};
 use crate::disk::{BLOCK_BYTES, clear_unreadable_block};
-use crate::frame::{Authenticator, FileFormat, FrameHeader, generate_secret, read_zero_filled};
+use crate::frame::{
+    Authenticator, FileFormat, FrameHeader, generate_secret, read_bytes, read_zero_filled,
+};
 use crate::{BlockKey, Disk, DiskFile, StorageError};
 
 /// The preamble has a disk block of its own, so that its repair writes over no record.
@@ -278,6 +280,17 @@ impl Segment {
         }
         let ranges = records.iter().map(Record::get_offsets);
         self.append_entries(ranges.flat_map(encode_unused_entry).collect());
+    }
+
+    /// Rewrites a damaged header of the intact `record`. The index would otherwise have its only copy.
+    pub fn repair_header(&self, record: &Record) -> io::Result<()> {
+        let header = self.authenticator.encode_header(record.offset, &record.header);
+        if read_bytes(&*self.data, record.offset, header.len())?.is_some_and(|it| it != header) {
+            let (slot, offset) = (record.header.key.slot, record.offset);
+            let result = self.data.write_at(offset, &header);
+            tracing::warn!(slot, offset, ?result, "repairing a payload's header from its index");
+        }
+        Ok(())
     }
 
     pub fn describe_damage(&self, record: &Record) -> StorageError {

@@ -114,6 +114,16 @@ fn loss_of_either_preamble_the_index_or_a_header_costs_no_payload() {
 }
 
 #[test]
+fn read_repairs_a_header_so_that_the_index_can_be_lost_later() {
+    let (disk, keys) = create_disk();
+    let header_offset = find_record(&disk, keys[3]).offset;
+    disk.open_file(DATA_NAME).unwrap().write_at(header_offset, &[0; 60]).unwrap();
+    assert_eq!(list_readable(&open_store(&disk)), keys);
+    disk.remove_file(INDEX_NAME).unwrap();
+    assert_eq!(list_readable(&open_store(&disk)), keys);
+}
+
+#[test]
 fn records_within_a_payload_are_not_found_behind_its_lost_header() {
     let (source_disk, keys) = create_disk();
     let source = source_disk.open_file(DATA_NAME).unwrap();
@@ -231,7 +241,7 @@ fn disk_calls_and_open_files_do_not_grow_with_the_stored_segments() {
 
     let call_count = disk.get_call_count();
     assert!(open_store(&disk).read(keys[50].0, keys[50].1).unwrap().is_some());
-    assert_eq!(disk.get_call_count() - call_count, 7);
+    assert_eq!(disk.get_call_count() - call_count, 8);
 }
 
 #[test]

@@ -200,6 +200,30 @@ fn unchanged_retentions_delete_nothing_after_the_loss_of_the_seed() {
 }
 
 #[test]
+fn lost_inherited_payload_is_required_only_within_the_retention_or_a_share() {
+    for (retention, first_archived_slot, is_required) in [
+        (Retention::Slots(8400), None, false),
+        (Retention::Slots(8400), Some(0), true),
+        (Retention::Auto, None, true),
+    ] {
+        let options = RetentionOptions { payload_retention: Some(retention), ..Default::default() };
+        let (disk, update) =
+            (create_unseeded_disk(), ShareUpdate { first_archived_slot, ..create_update("0") });
+        // Without these files, no retention counts as lower.
+        for name in ["share-0", "share-1", "retention"] {
+            disk.remove_file(name).unwrap();
+        }
+        let mut store = restart_and_prune(&disk, options, update);
+        assert!(store.get_reader().get_payload(8001).is_ok());
+        disk.open_file("payloads-0000007936.data").unwrap().set_length(0).unwrap();
+        assert!(store.get_reader().get_payload(8001).is_err());
+        store.commit().unwrap();
+        let missing_payloads = store.get_reader().get_coverage().get_missing_payloads();
+        assert_eq!(!missing_payloads.is_empty(), is_required, "{retention:?}, {update:?}");
+    }
+}
+
+#[test]
 fn history_without_a_seed_stays_until_its_retention_is_lowered() {
     let (disk, update) = (create_unseeded_disk(), create_update("0.25"));
     check_stored(&restart_and_prune(&disk, Default::default(), update), |_| true, |_| true);
