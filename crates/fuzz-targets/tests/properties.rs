@@ -1,6 +1,8 @@
 //! Runs every target on random scripts from a fixed seed.
 
-use cassowary_fuzz_targets::{Input, find_target};
+use std::collections::BTreeSet;
+
+use cassowary_fuzz_targets::{Input, TARGETS, find_target};
 use proptest::collection::vec;
 use proptest::prelude::any;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
@@ -23,6 +25,11 @@ fn check_target(name: &str, case_count: u32, max_script_bytes: usize) {
 }
 
 #[test]
+fn each_target_has_its_own_name() {
+    assert_eq!(BTreeSet::from(TARGETS.map(|(name, _)| name)).len(), TARGETS.len());
+}
+
+#[test]
 fn edited_history_response_is_rejected() {
     for name in ["blocks", "chunk", "records", "period", "payloads"] {
         check_target(name, 1000, 128);
@@ -37,7 +44,7 @@ fn edited_state_is_rejected_or_identical() {
 
 #[test]
 fn edited_operations_conserve_the_supply() {
-    check_target("operations", 300, 1024);
+    check_target("ledger", 300, 1024);
 }
 
 #[test]
