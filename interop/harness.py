@@ -1,5 +1,6 @@
 """Processes and HTTP access that the tests share."""
 
+import json
 import os
 import signal
 import socket
@@ -90,3 +91,18 @@ def run_process(arguments: Sequence[str | Path]) -> Iterator[subprocess.Popen[by
                 process.wait(TIMEOUT_SECONDS)
             finally:
                 process.kill()
+
+
+def assert_alert_count(
+    alerts_path: Path, directory: Path, input_series: list[dict[str, str]], count: int
+) -> None:
+    """Asserts that after 50 minutes `count` alerts fire, all for the instance `faulty`."""
+    expectation = {
+        "expr": 'count by (instance) (ALERTS{alertstate="firing"})',
+        "eval_time": "50m",
+        "exp_samples": [{"labels": '{instance="faulty"}', "value": count}],
+    }
+    test = {"interval": "1m", "input_series": input_series, "promql_expr_test": [expectation]}
+    path = directory / "test.yml"
+    path.write_text(json.dumps({"rule_files": [str(alerts_path)], "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", path], check=True)

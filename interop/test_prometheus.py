@@ -10,18 +10,22 @@ from pathlib import Path
 import pytest
 import requests
 
-from harness import REPOSITORY, TIMEOUT_SECONDS, Network, Node, run_process, wait_until
+from harness import (
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    Network,
+    Node,
+    assert_alert_count,
+    find_free_address,
+    run_process,
+    wait_until,
+)
 
 ALERTS_PATH = REPOSITORY / "deploy/alerts.yml"
 DASHBOARD = json.loads((REPOSITORY / "deploy/grafana-dashboard.json").read_text())
 QUERIES = [target["expr"] for panel in DASHBOARD["panels"] for target in panel.get("targets", [])]
 #: Enough for `rate()`.
 MIN_SAMPLE_COUNT = 3
-
-
-def find_free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def get_instances(network: Network) -> set[str]:
@@ -37,7 +41,7 @@ def query_instances(prometheus: Node, query: str) -> set[str]:
 @pytest.fixture(scope="module")
 def prometheus(network: Network, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Node]:
     directory: Path = tmp_path_factory.mktemp("prometheus")
-    instances, address = get_instances(network), find_free_address()
+    instances, address = get_instances(network), find_free_address(socket.SOCK_STREAM)
     job = {"job_name": "cassowary", "static_configs": [{"targets": sorted(instances)}]}
     config = {"global": {"scrape_interval": "1s"}, "scrape_configs": [job]}
     (directory / "config.yml").write_text(json.dumps(config))
@@ -116,7 +120,7 @@ def test_each_alert_fires_only_for_the_faulty_node(tmp_path: Path) -> None:
         for node, values in zip(["healthy", "faulty"], pair, strict=True)
     ]
     alert_count = ALERTS_PATH.read_text().count("- alert:")
-    assert_alert_count(tmp_path, input_series, alert_count)
+    assert_alert_count(ALERTS_PATH, tmp_path, input_series, alert_count)
 
 
 def test_node_in_a_restart_loop_raises_alerts(tmp_path: Path) -> None:
@@ -130,17 +134,4 @@ def test_node_in_a_restart_loop_raises_alerts(tmp_path: Path) -> None:
         {"series": f'{name}{{job="cassowary",instance="faulty"}}', "values": " ".join([cycle] * 20)}
         for name, cycle in samples.items()
     ]
-    assert_alert_count(tmp_path, input_series, 2)
-
-
-def assert_alert_count(directory: Path, input_series: list[dict[str, str]], count: int) -> None:
-    """Asserts that after 50 minutes `count` alerts fire, all for the instance `faulty`."""
-    expectation = {
-        "expr": 'count by (instance) (ALERTS{alertstate="firing"})',
-        "eval_time": "50m",
-        "exp_samples": [{"labels": '{instance="faulty"}', "value": count}],
-    }
-    test = {"interval": "1m", "input_series": input_series, "promql_expr_test": [expectation]}
-    path = directory / "test.yml"
-    path.write_text(json.dumps({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
-    subprocess.run(["promtool", "test", "rules", path], check=True)
+    assert_alert_count(ALERTS_PATH, tmp_path, input_series, 2)

@@ -1,6 +1,5 @@
 """A signer with all the stake serves two nodes, and exports what its alerts and dashboard query."""
 
-import json
 import re
 import secrets
 import socket
@@ -18,6 +17,7 @@ from harness import (
     REPOSITORY,
     TIMEOUT_SECONDS,
     Node,
+    assert_alert_count,
     find_free_address,
     run_process,
     wait_until,
@@ -100,12 +100,4 @@ def test_each_alert_fires_only_for_the_faulty_process(tmp_path: Path) -> None:
         for instance, value in zip(["healthy", "faulty"], values, strict=True)
     ]
     alert_count = ALERTS_PATH.read_text().count("- alert:")
-    expectation = {
-        "expr": 'count by (instance) (ALERTS{alertstate="firing"})',
-        "eval_time": "50m",
-        "exp_samples": [{"labels": '{instance="faulty"}', "value": alert_count}],
-    }
-    test = {"interval": "1m", "input_series": input_series, "promql_expr_test": [expectation]}
-    path = tmp_path / "test.yml"
-    path.write_text(json.dumps({"rule_files": [str(ALERTS_PATH)], "tests": [test]}))
-    subprocess.run(["promtool", "test", "rules", path], check=True)
+    assert_alert_count(ALERTS_PATH, tmp_path, input_series, alert_count)
