@@ -14,6 +14,10 @@ pub const TARGET_RESPONSE_TIME: Duration = Duration::from_millis(600);
 /// A peer has as many requests in flight as it answers in this time, plus one.
 pub const TARGET_LATENCY: Duration = Duration::from_millis(750);
 pub const MAX_REQUESTS_PER_PEER: usize = 12;
+/// A tracker that follows its rate has a further request in flight for each such rate, up to `MAX_EXTRA_REQUESTS`.
+/// The smallest pieces then cover a round trip of a quarter of a second.
+pub const BYTES_PER_SECOND_PER_REQUEST: f64 = 4.0 * MIN_PIECE_BYTES as f64;
+pub const MAX_EXTRA_REQUESTS: usize = 20;
 /// Limit of the requests that are in flight or being verified, as a multiple of those in flight.
 pub const OPEN_REQUEST_FACTOR: usize = 3;
 

@@ -39,7 +39,7 @@ pub const MAX_UNAVAILABLE_PAYLOADS_PER_PEER: usize = 4096;
 pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
 /// A peer is not searched for other payloads while its head builds on more missing ones than this.
 pub const MAX_HEAD_PAYLOAD_BACKLOG: usize = 256;
-/// Fetches of one class in flight, overdue ones included and trials not.
+/// Fetches of one class in flight, overdue ones included and trials not. A backlog of the head's payloads has more.
 pub const MAX_FETCH_COUNT: usize = 8;
 /// Of the responses with the head's blocks that wait for their import. It holds the blocks of three jobs.
 pub const MAX_QUEUED_WEIGHT: usize = 16;

@@ -445,6 +445,10 @@ impl Sync {
         let (survey, timeout) = (&mut self.fetches.survey, self.requester.get_slot_duration());
         survey.record_finality(chain.get_finalized().epoch, context.now);
         let deferred_peers = survey.list_deferred_peers(is_ahead, timeout, context.now);
+        let class = FetchClass::HeadPayloads;
+        let has_backlog =
+            || chain.iter_needed_payloads().nth(class.get_max_assembly_count()).is_some();
+        self.fetches.get_tracker(class).scale_requests_to_rate(has_backlog, context.now);
         let find_offer = |peer, class, max_count, reserved: &[&FetchRequest]| {
             if class == FetchClass::Votes && self.is_vote_repair_paused {
                 return Selection::Exhausted;

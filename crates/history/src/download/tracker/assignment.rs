@@ -231,8 +231,9 @@ impl<S: RequestedData> RequestTracker<S> {
         overdue: &[(RequestId, &Request<S>)],
         timer: &mut Timer,
     ) -> Option<Capacity> {
-        let (options, mut capacity) = (&self.options, Capacity::default());
-        if self.get_load().0 - overdue.len() >= options.max_active_count {
+        let (options, extra_count) = (&self.options, self.extra_request_count);
+        let mut capacity = Capacity::default();
+        if self.get_load().0 - overdue.len() >= options.max_active_count + extra_count {
             return None;
         }
         let is_oversized = |byte_count| byte_count > options.max_response_bytes;
@@ -250,7 +251,7 @@ impl<S: RequestedData> RequestTracker<S> {
                 && counted.clone().filter(|it| it.is_probe).count()
                     >= options.max_request_count / 2;
             // The last response of the pool is kept for a trial.
-            let is_full = counted.clone().count() >= options.max_request_count
+            let is_full = counted.clone().count() >= options.max_request_count + extra_count
                 || needed_bytes + options.max_response_bytes > pool_bytes;
             if !is_oversized_full && !are_probes_full && !is_full {
                 return Some(capacity);

@@ -64,6 +64,8 @@ pub struct RequestTracker<S> {
     /// Of all responses, with the unverified bytes.
     total_bytes: usize,
     recent_bytes: RecentBytes,
+    /// It raises `max_active_count` and `max_request_count`.
+    extra_request_count: usize,
     next_trial_time: Timestamp,
     probe_count: u64,
     /// The request of the running turn, and when the next turn may start.
@@ -85,6 +87,7 @@ impl<S> RequestTracker<S> {
             download_limit: DownloadLimit::new(options.download_mbit_s),
             total_bytes: 0,
             recent_bytes: RecentBytes::default(),
+            extra_request_count: 0,
             next_trial_time: Timestamp::ZERO,
             probe_count: 0,
             turn: (None, Timestamp::ZERO),
@@ -194,6 +197,14 @@ impl<S> RequestTracker<S> {
     /// Returns the number of peers that may have requests in flight.
     pub fn get_window_size(&self) -> usize {
         self.window.get_size()
+    }
+
+    /// Allows one further request for each `BYTES_PER_SECOND_PER_REQUEST` of the recent rate, so that the round trip
+    /// does not limit a long download. Without a backlog, further requests would only duplicate the last pieces.
+    pub fn scale_requests_to_rate(&mut self, has_backlog: impl FnOnce() -> bool, now: Timestamp) {
+        let count = (self.recent_bytes.get_rate(now) / BYTES_PER_SECOND_PER_REQUEST) as usize;
+        let is_scaled = count > 0 && has_backlog();
+        self.extra_request_count = if is_scaled { count.min(MAX_EXTRA_REQUESTS) } else { 0 };
     }
 
     /// Forgets what an ended download has shown about the link.

@@ -19,6 +19,18 @@ fn large_payloads_on_a_shared_downlink_are_not_downloaded_repeatedly() {
     }
 }
 
+#[test]
+fn round_trips_do_not_limit_the_rate_of_payload_pieces() {
+    let blocks = build_chain_with_payloads(std::iter::repeat_n(4_000_000, 40));
+    let mut network = Network::new(&blocks, 125e6);
+    network.add_peers(3, Behaviour::Honest);
+    network.add_peers(7, Behaviour::RateLimited { bytes_per_second: 500_000 });
+    let bytes_per_second = count_bytes(&blocks) / network.run_until_synced();
+    // Four pieces of 256 KiB in each round trip of 100 ms are 10.5 MB/s.
+    assert!(bytes_per_second > 2.0 * 10.5e6, "{bytes_per_second}");
+    assert!(network.received_bytes < 1.05 * count_bytes(&blocks), "{}", network.received_bytes);
+}
+
 /// Returns the seconds for a sync at 3 MB/s, if `peer_count` hostile peers precede the honest one.
 fn measure_hostile_sync(blocks: &[BuiltBlock], peer_count: usize, behaviour: Behaviour) -> f64 {
     let mut network = Network::new(blocks, 3e6);
