@@ -1,6 +1,7 @@
 //! The event loop of the history thread.
 
 use std::collections::BTreeMap;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -76,6 +77,13 @@ async fn run_service(
             match output {
                 // A closed channel also closes `events`, which ends the loop.
                 Output::Command(command) => _ = channels.network.commands.send(command).await,
+                // A worker cannot raise its priority again.
+                Output::Job(job) if job.is_urgent() => {
+                    let context = context.clone();
+                    let thread = std::thread::Builder::new().name("history-replay".into());
+                    let thread = thread.spawn(move || job.run(&context))?;
+                    jobs.spawn_blocking(|| thread.join().unwrap_or_else(|it| resume_unwind(it)));
+                }
                 Output::Job(job) => {
                     let context = context.clone();
                     jobs.spawn_blocking(move || job.run(&context));

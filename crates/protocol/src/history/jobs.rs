@@ -109,6 +109,11 @@ pub(super) enum Outcome {
 }
 
 impl Job {
+    /// Returns whether the node's start waits for it. No head exists yet that it could delay.
+    pub fn is_urgent(&self) -> bool {
+        matches!(*self.0, Task::Rebuild(_))
+    }
+
     pub fn run(self, context: &JobContext) -> JobResult {
         JobResult(match *self.0 {
             Task::Verify(response) => Outcome::Verified {
