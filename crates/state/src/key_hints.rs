@@ -19,24 +19,23 @@ pub(crate) struct ChunkHints {
     hints: Box<[KeyHint]>,
 }
 
-impl FromIterator<Option<KeyHint>> for ChunkHints {
-    fn from_iter<Hints: IntoIterator<Item = Option<KeyHint>>>(hints: Hints) -> Self {
+impl ChunkHints {
+    /// `hints` yields an item for each of `keys` that is present.
+    fn new(keys: &[Option<&PublicKey>], hints: impl Iterator<Item = Option<KeyHint>>) -> Self {
+        let offsets = (0..keys.len()).filter(|offset| keys[*offset].is_some());
         let mut mask = Bitmap::EMPTY;
         let mut present_hints = Vec::with_capacity(CHUNK_KEYS);
-        for (offset, hint) in hints.into_iter().enumerate() {
+        for (offset, hint) in offsets.zip(hints) {
             present_hints.extend(hint.inspect(|_| mask.insert(offset)));
         }
         // Shrinking the vector in place would leave a gap in the heap after each chunk.
         Self { mask, hints: present_hints.as_slice().into() }
     }
-}
 
-impl ChunkHints {
     fn compute<'a>(keys: impl Iterator<Item = Option<&'a PublicKey>>) -> Self {
         let keys = Vec::from_iter(keys);
-        let mut hints =
-            KeyHint::compute_all(&Vec::from_iter(keys.iter().flatten().copied())).into_iter();
-        keys.iter().map(|key| key.and_then(|_| hints.next()?)).collect()
+        let hints = KeyHint::compute_all(&Vec::from_iter(keys.iter().flatten().copied()));
+        Self::new(&keys, hints.into_iter())
     }
 
     fn get(&self, offset: usize) -> Option<&KeyHint> {
@@ -82,12 +81,12 @@ impl BeaconState {
     /// Returns false, and keeps nothing, unless `encoded` has the hint of each validator of the chunk that has
     /// not exited. It may come from anywhere.
     pub fn load_key_hints(&self, chunk_index: usize, encoded: &EncodedKeyHints) -> bool {
-        let decode_hint = |(key, bytes): (Option<&PublicKey>, _)| {
-            key.map_or(Some(None), |key| KeyHint::decode(key, bytes).map(Some))
-        };
-        let hints = self.iter_signing_keys(chunk_index).zip(encoded).map(decode_hint).collect();
-        let cell = &self.registry.get_validator_keys().hints[chunk_index];
-        Option::map(hints, |hints| cell.set(hints)).is_some()
+        let keys = Vec::from_iter(self.iter_signing_keys(chunk_index));
+        let pairs = keys.iter().zip(encoded).filter_map(|(key, bytes)| Some(((*key)?, bytes)));
+        let Some(hints) = KeyHint::decode_all(&Vec::from_iter(pairs)) else { return false };
+        let hints = ChunkHints::new(&keys, hints.into_iter().map(Some));
+        _ = self.registry.get_validator_keys().hints[chunk_index].set(hints);
+        true
     }
 
     /// Computes the hints of the chunks that lack them, on all cores.

@@ -4,7 +4,6 @@
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-#[cfg(target_arch = "x86_64")]
 use alloy_primitives::aliases::U384;
 use alloy_primitives::hex;
 use blst::{MultiPoint, blst_fp, blst_p1_affine, min_pk as curve};
@@ -93,16 +92,34 @@ impl KeyHint {
     /// Returns `None` unless `bytes` encode the result of `compute`. It costs about a hundredth as much.
     #[allow(unsafe_code)]
     pub fn decode(key: &PublicKey, bytes: &[u8; KEY_HINT_BYTES]) -> Option<Self> {
-        let flags = COMPRESSION_FLAG | if *bytes > HALF_MODULUS { SIGN_FLAG } else { 0 };
-        let mut x = key.0.0;
-        x[0] ^= flags;
-        // Any other flag makes `x` exceed the modulus.
-        let point = (x < MODULUS && *bytes < MODULUS)
-            .then(|| blst_p1_affine { x: convert_element(&x), y: convert_element(bytes) })?;
-        // `blst` counts (0, 0) as infinity, and refuses the keys of (0, 2) and (0, -2).
+        let [x, y] = parse_coordinates(key, bytes)?.map(|it| convert_limbs(it.as_limbs()));
+        let point = blst_p1_affine { x, y };
         // SAFETY: the function reads one point.
-        let is_valid = x != [0; _] && unsafe { blst::blst_p1_affine_on_curve(&raw const point) };
-        is_valid.then_some(Self(point.y))
+        unsafe { blst::blst_p1_affine_on_curve(&raw const point) }.then_some(Self(y))
+    }
+
+    /// Is `decode` for each of `pairs`, and several times as fast on a CPU with AVX-512 IFMA.
+    pub fn decode_all(pairs: &[(&PublicKey, &[u8; KEY_HINT_BYTES])]) -> Option<Vec<Self>> {
+        let mut hints = Vec::with_capacity(pairs.len());
+        #[cfg(target_arch = "x86_64")]
+        while is_x86_feature_detected!("avx512ifma")
+            && let Some(lanes) = pairs[hints.len()..].first_chunk::<LANE_COUNT>()
+        {
+            let mut points = [[U384::ZERO; 2]; LANE_COUNT];
+            for (point, (key, bytes)) in points.iter_mut().zip(lanes) {
+                *point = parse_coordinates(key, bytes)?;
+            }
+            // SAFETY: the CPU has the instructions.
+            #[allow(unsafe_code)]
+            let Some(converted) = (unsafe { square_root::convert_y_coordinates(points) }) else {
+                break;
+            };
+            hints.extend(converted.map(|y| Self(blst_fp { l: y.into_limbs() })));
+        }
+        for (key, bytes) in &pairs[hints.len()..] {
+            hints.push(Self::decode(key, bytes)?);
+        }
+        Some(hints)
     }
 
     pub fn encode(self, key: &PublicKey) -> [u8; KEY_HINT_BYTES] {
@@ -114,6 +131,19 @@ impl KeyHint {
     }
 }
 
+/// Returns x and y, if both are reduced and the flags of `key` fit y. They need not be on the curve.
+#[inline]
+fn parse_coordinates(key: &PublicKey, bytes: &[u8; KEY_HINT_BYTES]) -> Option<[U384; 2]> {
+    const LIMITS: [U384; 2] = [U384::from_be_bytes(HALF_MODULUS), U384::from_be_bytes(MODULUS)];
+    let ([half_modulus, modulus], y) = (LIMITS, U384::from_be_bytes(*bytes));
+    let mut x = key.0.0;
+    x[0] ^= COMPRESSION_FLAG | if y > half_modulus { SIGN_FLAG } else { 0 };
+    let x = U384::from_be_bytes(x);
+    // Any other flag makes `x` exceed the modulus. `blst` counts (0, 0) as infinity, and refuses the keys of (0, 2)
+    // and (0, -2).
+    (x < modulus && y < modulus && !x.is_zero()).then_some([x, y])
+}
+
 #[inline]
 fn remove_flags(key: &PublicKey) -> [u8; KEY_HINT_BYTES] {
     let mut x = key.0.0;
@@ -122,11 +152,15 @@ fn remove_flags(key: &PublicKey) -> [u8; KEY_HINT_BYTES] {
 }
 
 /// Returns the field element of the big-endian number `bytes`.
-#[allow(unsafe_code)]
 #[inline]
 fn convert_element(bytes: &[u8; KEY_HINT_BYTES]) -> blst_fp {
     let words = bytes.as_chunks().0;
-    let limbs: [u64; 6] = std::array::from_fn(|index| u64::from_be_bytes(words[5 - index]));
+    convert_limbs(&std::array::from_fn(|index| u64::from_be_bytes(words[5 - index])))
+}
+
+#[allow(unsafe_code)]
+#[inline]
+fn convert_limbs(limbs: &[u64; 6]) -> blst_fp {
     let mut element = blst_fp::default();
     // SAFETY: the function reads six limbs and writes one field element.
     unsafe { blst::blst_fp_from_uint64(&raw mut element, limbs.as_ptr()) };
@@ -176,8 +210,6 @@ pub(super) fn sum_keys(mut keys: impl Iterator<Item: SignerKey>) -> Option<curve
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::aliases::U384;
-
     use super::*;
     use crate::{SecretKey, SignatureScheme};
 
@@ -249,6 +281,36 @@ mod tests {
         assert_eq!(hints.len(), keys.len());
         for (key, hint) in keys.iter().zip(hints) {
             assert_eq!(hint.map(|it| it.0), KeyHint::compute(key).map(|it| it.0), "{key:?}");
+        }
+    }
+
+    #[test]
+    fn hints_decode_together_exactly_if_each_does() {
+        let keys = Vec::from_iter((0..403).map(derive_key));
+        let hints = Vec::from_iter(keys.iter().map(|key| KeyHint::compute(key).unwrap()));
+        let encoded = Vec::from_iter(hints.iter().zip(&keys).map(|(hint, key)| hint.encode(key)));
+        let decode_all = |keys: &[PublicKey], encoded: &[_]| {
+            KeyHint::decode_all(&Vec::from_iter(keys.iter().zip(encoded)))
+        };
+        let decoded = decode_all(&keys, &encoded).unwrap();
+        assert!(decoded.iter().map(|it| it.0).eq(hints.iter().map(|it| it.0)));
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx512ifma") {
+            let points = keys.iter().zip(&encoded).flat_map(|it| parse_coordinates(it.0, it.1));
+            for lanes in Vec::from_iter(points).as_chunks().0 {
+                // SAFETY: the CPU has the instructions.
+                #[allow(unsafe_code)]
+                let converted = unsafe { square_root::convert_y_coordinates(*lanes) };
+                assert!(converted.is_some(), "valid points take the slower path");
+            }
+        }
+        for bit in 0..8 * KEY_HINT_BYTES {
+            let (keys, encoded, index) = (&keys[bit..][..11], &encoded[bit..][..11], bit % 11);
+            let (mut damaged_keys, mut damaged_hints) = (keys.to_vec(), encoded.to_vec());
+            damaged_keys[index].0[bit / 8] ^= 1 << (bit % 8);
+            damaged_hints[index][bit / 8] ^= 1 << (bit % 8);
+            assert!(decode_all(&damaged_keys, encoded).is_none(), "bit {bit}");
+            assert!(decode_all(keys, &damaged_hints).is_none(), "bit {bit}");
         }
     }
 

@@ -1,5 +1,4 @@
-//! The y coordinates of eight points at once, with AVX-512 IFMA. They are public, and `KeyHint::decode` checks
-//! each, so no verdict depends on this code. See `journal/key-hints.md`.
+//! Computes and checks the y coordinates of eight points at once, with AVX-512 IFMA. See `journal/key-hints.md`.
 
 use std::arch::x86_64::*;
 use std::sync::LazyLock;
@@ -29,6 +28,10 @@ struct Constants {
     radix_squared: U384,
     /// The curve's constant in that form.
     four: U384,
+    /// The curve's constant divided by the radix.
+    reduced_four: U384,
+    /// Converts a number to the Montgomery form of `blst`.
+    blst_factor: U384,
 }
 
 static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
@@ -38,6 +41,10 @@ static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
         inverse: inverse.as_limbs()[0] & LIMB_MASK,
         radix_squared: compute_power(2 * LIMB_COUNT * LIMB_BITS),
         four: compute_power(LIMB_COUNT * LIMB_BITS + 2),
+        reduced_four: compute_power(LIMB_COUNT * LIMB_BITS - 2)
+            .inv_mod(MODULUS)
+            .expect("the modulus is prime"),
+        blst_factor: compute_power(LIMB_COUNT * LIMB_BITS + U384::BITS),
     }
 });
 
@@ -45,6 +52,28 @@ fn split_numbers(numbers: [U384; LANE_COUNT]) -> Elements {
     let split_limb =
         |index: usize| numbers.map(|it| (it >> (index * LIMB_BITS)).as_limbs()[0] & LIMB_MASK);
     std::array::from_fn(|index| bytemuck::cast(split_limb(index)))
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn broadcast(number: U384) -> Elements {
+    let split_limb = |index: usize| (number >> (index * LIMB_BITS)).as_limbs()[0] & LIMB_MASK;
+    std::array::from_fn(|index| _mm512_set1_epi64(split_limb(index) as i64))
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn add_elements(left: &Elements, right: &Elements) -> Elements {
+    propagate_carries(std::array::from_fn(|index| _mm512_add_epi64(left[index], right[index])))
+}
+
+/// Returns a bit for each lane.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn compare_elements(left: &Elements, right: &Elements) -> u8 {
+    left.iter()
+        .zip(right)
+        .fold(u8::MAX, |mask, it| _mm512_mask_cmpeq_epi64_mask(mask, *it.0, *it.1))
 }
 
 fn join_limbs(elements: Elements) -> [U384; LANE_COUNT] {
@@ -70,6 +99,12 @@ fn propagate_carries(mut elements: Elements) -> Elements {
 struct Field(Elements, __m512i);
 
 impl Field {
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn new() -> Self {
+        Self(broadcast(MODULUS), _mm512_set1_epi64(CONSTANTS.inverse as i64))
+    }
+
     /// Adds `factor` times `elements` to the limbs of `sum` from `offset` on.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
@@ -129,14 +164,28 @@ impl Field {
 /// Returns for each x one of the two y of the curve y² = x³ + 4, or any number if it has none.
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn compute_y_coordinates(x_coordinates: [U384; LANE_COUNT]) -> [U384; LANE_COUNT] {
-    let broadcast = |number| split_numbers([number; LANE_COUNT]);
-    let field = Field(broadcast(MODULUS), _mm512_set1_epi64(CONSTANTS.inverse as i64));
+    let field = Field::new();
     let x = field.multiply(&split_numbers(x_coordinates), &broadcast(CONSTANTS.radix_squared));
-    let mut y_squared = field.multiply(&field.multiply(&x, &x), &x);
-    for (limb, term) in y_squared.iter_mut().zip(broadcast(CONSTANTS.four)) {
-        *limb = _mm512_add_epi64(*limb, term);
-    }
+    let x_cubed = field.multiply(&field.multiply(&x, &x), &x);
+    let y_squared = add_elements(&x_cubed, &broadcast(CONSTANTS.four));
     // The modulus is 3 modulo 4.
-    let y = field.exponentiate(&propagate_carries(y_squared), (MODULUS >> 2) + U384::ONE);
+    let y = field.exponentiate(&y_squared, (MODULUS >> 2) + U384::ONE);
     join_limbs(field.multiply(&y, &broadcast(U384::ONE)))
+}
+
+/// Returns each y in the Montgomery form of `blst`, only if all points are on the curve. The coordinates are
+/// below the modulus. It also refuses about one valid point in 2^34, for which a product exceeds the modulus.
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn convert_y_coordinates(points: [[U384; 2]; LANE_COUNT]) -> Option<[U384; LANE_COUNT]> {
+    let field = Field::new();
+    let [x, y] = [0, 1].map(|axis| split_numbers(points.map(|point| point[axis])));
+    // Both sides of the equation are divided by the radix.
+    let converted_x = field.multiply(&x, &broadcast(CONSTANTS.radix_squared));
+    let x_cubed = field.multiply(&field.multiply(&x, &x), &converted_x);
+    let left = field.multiply(&y, &y);
+    let right = add_elements(&x_cubed, &broadcast(CONSTANTS.reduced_four));
+    let valid_lanes =
+        compare_elements(&left, &right) | compare_elements(&add_elements(&left, &field.0), &right);
+    let converted = join_limbs(field.multiply(&y, &broadcast(CONSTANTS.blst_factor)));
+    (valid_lanes == u8::MAX && converted.iter().all(|y| *y < MODULUS)).then_some(converted)
 }
