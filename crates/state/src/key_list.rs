@@ -19,9 +19,15 @@ const GROUP_KEYS: usize = 8192;
 const GROUP_CHUNKS: usize = GROUP_KEYS / CHUNK_KEYS;
 /// The keys of one hash table. They fill it to its limit of seven eighths.
 const INDEXED_KEYS: usize = 7168;
+/// The bits of a table's entry that hold an offset. The others are of the key's hash, and save reads of other keys.
+const OFFSET_MASK: u16 = INDEXED_KEYS.next_power_of_two() as u16 - 1;
 
 /// Keyed, because the sender of a transfer chooses the bytes of an account's key.
 static KEY_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+fn create_entry(hash: u64, offset: u16) -> u16 {
+    (hash >> 32) as u16 & !OFFSET_MASK | offset
+}
 
 /// Indexing panics past the end, like a slice.
 #[derive(Clone, Default)]
@@ -75,29 +81,48 @@ impl KeyList {
     /// Returns the index of `key`. The first call indexes the list, with 3.4 bytes for each key, for
     /// every list that shares those keys.
     pub fn find(&self, key: &PublicKey) -> Option<usize> {
-        let hash = KEY_HASHER.hash_one(key);
-        let find_in_index = |(index, start): (&Arc<OnceLock<_>>, usize)| {
-            let offsets = index.get_or_init(|| self.build_index(start));
-            let offset = offsets.find(hash, |offset| self[start + usize::from(*offset)] == *key)?;
-            Some(start + usize::from(*offset))
-        };
-        let find_in_chunk = |chunk_index: usize| {
-            let is_match = |it: &PublicKey| it.0[..8] == key.0[..8] && it == key;
-            Some(chunk_index * CHUNK_KEYS + self.get_chunk(chunk_index).iter().position(is_match)?)
-        };
-        (self.indices.iter().zip((0..).step_by(INDEXED_KEYS)).find_map(find_in_index)).or_else(
-            || {
-                (self.indices.len() * INDEXED_KEYS / CHUNK_KEYS..self.chunks.len())
-                    .find_map(find_in_chunk)
-            },
-        )
+        self.find_all(&[*key])[0]
+    }
+
+    /// Is `find` for each of `keys`, and loads each table into the cache only once.
+    pub(crate) fn find_all(&self, keys: &[PublicKey]) -> Vec<Option<usize>> {
+        let hashes = Vec::from_iter(keys.iter().map(|key| KEY_HASHER.hash_one(key)));
+        let mut results = vec![None; keys.len()];
+        for (index, start) in self.indices.iter().zip((0..).step_by(INDEXED_KEYS)) {
+            if results.iter().all(Option::is_some) {
+                return results;
+            }
+            let entries = index.get_or_init(|| self.build_index(start));
+            let get_index = |entry: &u16| start + usize::from(entry & OFFSET_MASK);
+            for ((result, key), &hash) in results.iter_mut().zip(keys).zip(&hashes) {
+                let is_match = |entry: &u16| {
+                    entry & !OFFSET_MASK == create_entry(hash, 0) && self[get_index(entry)] == *key
+                };
+                *result = result.or_else(|| entries.find(hash, is_match).map(get_index));
+            }
+        }
+        // The keys after the last table are compared by one word, unless that matches.
+        let get_word = |key: &PublicKey| u64::from_le_bytes(key.0.as_chunks().0[0]);
+        let mut words = Vec::from_iter(keys.iter().map(get_word));
+        words.sort_unstable();
+        for chunk_index in self.indices.len() * INDEXED_KEYS / CHUNK_KEYS..self.chunks.len() {
+            for (index, own_key) in (chunk_index * CHUNK_KEYS..).zip(self.get_chunk(chunk_index)) {
+                if words.binary_search(&get_word(own_key)).is_ok() {
+                    let matches = results.iter_mut().zip(keys).filter(|(_, key)| *key == own_key);
+                    matches.for_each(|(result, _)| _ = result.get_or_insert(index));
+                }
+            }
+        }
+        results
     }
 
     fn build_index(&self, start: usize) -> HashTable<u16> {
-        let hash_key = |offset: &u16| KEY_HASHER.hash_one(self[start + usize::from(*offset)]);
+        let hash_key =
+            |entry: &u16| KEY_HASHER.hash_one(self[start + usize::from(entry & OFFSET_MASK)]);
         let mut offsets = HashTable::with_capacity(INDEXED_KEYS);
         for offset in 0..INDEXED_KEYS as u16 {
-            offsets.insert_unique(hash_key(&offset), offset, hash_key);
+            let hash = hash_key(&offset);
+            offsets.insert_unique(hash, create_entry(hash, offset), hash_key);
         }
         offsets
     }
@@ -252,9 +277,11 @@ mod tests {
             branch.extend((20_000..20_002).map(create_key));
             let keys = Vec::from_iter((0..length).chain(20_000..20_002).map(create_key));
             assert_eq!(branch.to_vec(), keys);
-            for index in [0, length / 2, length, length + 1] {
-                assert_eq!(branch.find(&keys[index]), Some(index));
-            }
+            let indices = [length + 1, 0, length / 2, length, 0];
+            let mut queries = Vec::from(indices.map(|index| keys[index]));
+            assert_eq!(indices.map(|index| branch.find(&keys[index])), indices.map(Some));
+            queries.push(create_key(30_000));
+            assert_eq!(branch.find_all(&queries), [&indices.map(Some)[..], &[None]].concat());
             let expected = VariableList::<_, typenum::U1048576>::new(keys).unwrap();
             assert_eq!(branch.compute_root(VALIDATOR_KEYS), expected.tree_hash_root());
         }

@@ -75,11 +75,18 @@ impl Participation {
         for slot in 0..SLOTS_PER_EPOCH {
             let committee = shuffling.get_committee(slot);
             let members: &[_] = &committee;
-            for flag in 0..FLAG_COUNT {
-                let unset_words: Vec<u64> = self.iter_words(slot, flag).map(|word| !word).collect();
-                iter_set_bits(bytemuck::cast_slice(&unset_words))
-                    .map_while(|position| members.get(position))
-                    .for_each(|member| masks[*member as usize] &= !(1 << flag));
+            let [source, target, head] =
+                [SOURCE_FLAG, TARGET_FLAG, HEAD_FLAG].map(|flag| self.iter_words(slot, flag));
+            for (members, ((source, target), head)) in
+                members.chunks(64).zip(source.zip(target).zip(head))
+            {
+                let incomplete_bits = (!(source & target & head)).to_le_bytes();
+                for offset in iter_set_bits(&incomplete_bits).take_while(|it| *it < members.len()) {
+                    let get_flag = |word: u64, flag: usize| ((word >> offset & 1) as u8) << flag;
+                    masks[members[offset] as usize] = get_flag(source, SOURCE_FLAG)
+                        | get_flag(target, TARGET_FLAG)
+                        | get_flag(head, HEAD_FLAG);
+                }
             }
         }
         masks

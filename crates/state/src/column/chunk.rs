@@ -8,6 +8,7 @@ use cassowary_types::Root;
 
 use super::compression::CompressedWords;
 use crate::hashed::Hashed;
+use crate::simd::prefetch;
 
 pub const CHUNK_BYTES: usize = 4096;
 pub const CHUNK_WORDS: usize = CHUNK_BYTES / 8;
@@ -106,6 +107,20 @@ impl Chunk {
                 *self = Self::Plain(Hashed::new(self.copy_words()));
                 self.make_mut()
             }
+        }
+    }
+
+    /// Prefetches what `prefetch_words` reads.
+    pub fn prefetch_header(&self) {
+        if let Self::Compressed(compressed) = self {
+            prefetch(&**compressed);
+        }
+    }
+
+    pub fn prefetch_words(&self) {
+        match self {
+            Self::Plain(words) => prefetch(&**words),
+            Self::Compressed(compressed) => compressed.prefetch_halves(),
         }
     }
 

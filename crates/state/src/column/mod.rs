@@ -162,11 +162,18 @@ impl ChunkTree {
     }
 }
 
+/// Prefetches the chunks that a pass reads next. They are scattered, so the CPU does not.
+fn prefetch_chunks<'a>(mut next_chunks: impl Iterator<Item = &'a Chunk>) {
+    next_chunks.next().inspect(|chunk| chunk.prefetch_words());
+    next_chunks.next().inspect(|chunk| chunk.prefetch_header());
+}
+
 fn cache_chunk_roots(chunks: &[&Chunk]) {
     let mut level = vec![0; chunks.len() * CHUNK_BYTES / 2];
     let mut buffer = [0; CHUNK_WORDS];
-    for (chunk, parents) in chunks.iter().zip(level.chunks_exact_mut(CHUNK_BYTES / 2)) {
-        hash_blocks(bytemuck::bytes_of(chunk.read_words(&mut buffer)), parents);
+    for (index, parents) in level.chunks_exact_mut(CHUNK_BYTES / 2).enumerate() {
+        prefetch_chunks(chunks[index + 1..].iter().copied());
+        hash_blocks(bytemuck::bytes_of(chunks[index].read_words(&mut buffer)), parents);
     }
     let mut parents = vec![0; level.len() / 2];
     for _ in 1..CHUNK_HEIGHT {
@@ -262,13 +269,23 @@ impl<T: Pod + PartialEq> Column<T> {
         removed_items
     }
 
-    fn get_chunk(&self, chunk_index: usize) -> Cow<'_, [T]> {
+    pub fn get_chunk(&self, chunk_index: usize) -> Cow<'_, [T]> {
         let start = chunk_index * Self::CHUNK_ITEMS;
         self.get_run(start, Self::CHUNK_ITEMS.min(self.len() - start))
     }
 
     pub fn iter_chunks(&self) -> impl Iterator<Item = Cow<'_, [T]>> {
-        (0..self.tree.get_chunk_count()).map(|index| self.get_chunk(index))
+        (0..self.tree.get_chunk_count()).map(|index| {
+            self.prefetch_after(index * Self::CHUNK_ITEMS);
+            self.get_chunk(index)
+        })
+    }
+
+    /// Prefetches the next chunks, if item `index` is the first of one.
+    pub fn prefetch_after(&self, index: usize) {
+        if index.is_multiple_of(Self::CHUNK_ITEMS) {
+            prefetch_chunks(self.tree.contents.chunks.iter().skip(index / Self::CHUNK_ITEMS + 1));
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = T> {
@@ -284,6 +301,7 @@ impl<T: Pod + PartialEq> Column<T> {
 
     /// Lets `update` change the items of a chunk. An unchanged chunk stays shared and keeps its root.
     pub fn update_chunk(&mut self, chunk_index: usize, update: impl FnOnce(&mut [T])) {
+        self.prefetch_after(chunk_index * Self::CHUNK_ITEMS);
         let mut buffer = [0; CHUNK_WORDS];
         let old_words = self.tree.contents.chunks[chunk_index].read_words(&mut buffer);
         let (mut words, item_count) =

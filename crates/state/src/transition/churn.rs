@@ -7,14 +7,13 @@ use super::exits::{EJECTION_INCREMENTS, EXIT_DELAY_EPOCHS};
 use crate::BeaconState;
 use crate::column::{Column, is_all_zero};
 use crate::fields::{EXIT_INITIATED, GWEI_PER_INCREMENT};
-use crate::simd::run_vectorized;
 
 /// Nothing is scheduled, and no weight rises, while the finalized checkpoint is more epochs old.
 const MAX_FINALITY_DELAY: u64 = 4;
 
 impl BeaconState {
     /// Advances both queues and the effective balances. Returns whether a weight changed.
-    pub(super) fn process_churn(&mut self) -> bool {
+    pub(super) fn process_churn(&mut self, stable_chunks: &[bool]) -> bool {
         let finality_delay = self.get_epoch() - self.fields.finalized_checkpoint.epoch;
         let is_finality_recent = finality_delay <= MAX_FINALITY_DELAY;
         let mut has_weight_change = false;
@@ -27,7 +26,7 @@ impl BeaconState {
             self.schedule_activations();
         }
         has_weight_change
-            | self.follow_balances(is_finality_recent)
+            | self.follow_balances(is_finality_recent, stable_chunks)
             | self.process_exits()
             | self.process_activations()
     }
@@ -117,40 +116,45 @@ impl BeaconState {
     }
 
     /// Applies hysteresis and ejection. A weight that has fallen recovers up to the stake, if
-    /// `may_recover`. Returns whether one changed.
-    fn follow_balances(&mut self, may_recover: bool) -> bool {
+    /// `may_recover`. Returns whether one changed. Since `stable_chunks` were found, balances have only risen
+    /// and weights have only fallen.
+    fn follow_balances(&mut self, may_recover: bool, stable_chunks: &[bool]) -> bool {
         let (columns, stakes) = (&self.columns, &self.get_ledger().columns.stakes);
         let mut changes = Vec::new();
-        let must_change = |((&balance, &weight), &stake): ((&Gwei, &u16), &u16)| {
-            let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
-            let has_fallen = balance < effective_balance.saturating_sub(DOWNWARD_THRESHOLD);
-            let has_recovered = (balance > effective_balance + UPWARD_THRESHOLD)
-                | (balance >= u64::from(stake) * GWEI_PER_INCREMENT);
-            has_fallen | (may_recover & (weight != 0) & (weight < stake) & has_recovered)
-        };
-        let mut starts = (0..).step_by(Column::<Gwei>::CHUNK_ITEMS);
-        for stakes in stakes.iter_chunks() {
-            for (stakes, start) in stakes.chunks(Column::<Gwei>::CHUNK_ITEMS).zip(&mut starts) {
-                let weights = &*columns.effective_balances.get_run(start, stakes.len());
-                if is_all_zero(bytemuck::cast_slice(weights)) {
+        let can_recover = |weight: u16, stake: u16| may_recover & (weight != 0) & (weight < stake);
+        let mut balance_chunks = (0..).step_by(Column::<Gwei>::CHUNK_ITEMS).zip(stable_chunks);
+        for (weights, stakes) in columns.effective_balances.iter_chunks().zip(stakes.iter_chunks())
+        {
+            let [weights, stakes] =
+                [&weights, &stakes].map(|it| it.chunks(Column::<Gwei>::CHUNK_ITEMS));
+            for ((weights, stakes), (start, is_stable)) in
+                weights.zip(stakes).zip(&mut balance_chunks)
+            {
+                let pairs = weights.iter().copied().zip(stakes.iter().copied());
+                let is_final = match is_stable {
+                    true => {
+                        !pairs.clone().fold(false, |has_any, it| has_any | can_recover(it.0, it.1))
+                    }
+                    false => is_all_zero(bytemuck::cast_slice(weights)),
+                };
+                if is_final {
                     continue;
                 }
-                let balances = columns.balances.get_run(start, stakes.len());
-                let rows = balances.iter().zip(weights).zip(stakes);
-                let has_change = run_vectorized(
-                    #[inline(always)]
-                    || rows.clone().fold(false, |has_change, row| has_change | must_change(row)),
-                );
-                if !has_change {
-                    continue;
-                }
-                for (index, ((balance, &weight), &stake)) in
-                    (start..).zip(rows).filter(|it| must_change(it.1))
+                let balances = columns.balances.get_run(start, weights.len());
+                for (index, (&balance, (weight, stake))) in
+                    (start..).zip(balances.iter().zip(pairs))
                 {
-                    let new_weight = (balance / GWEI_PER_INCREMENT).min(stake.into()) as u16;
-                    if new_weight < weight
-                        || columns.validator_flags.get(index) & EXIT_INITIATED == 0
+                    let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
+                    let has_recovered = || {
+                        balance > effective_balance + UPWARD_THRESHOLD
+                            || balance >= u64::from(stake) * GWEI_PER_INCREMENT
+                    };
+                    if balance + DOWNWARD_THRESHOLD < effective_balance
+                        || (can_recover(weight, stake)
+                            && has_recovered()
+                            && columns.validator_flags.get(index) & EXIT_INITIATED == 0)
                     {
+                        let new_weight = (balance / GWEI_PER_INCREMENT).min(stake.into()) as u16;
                         changes.push((index, weight, new_weight));
                     }
                 }

@@ -64,11 +64,14 @@ impl BeaconState {
             ProofCheck::Verified => self.verify_deposit_rows(&rows, config),
             ProofCheck::Assumed => vec![true; rows.len()],
         };
-        for (row, is_proven) in rows.iter().zip(are_proven) {
-            let (role, key) = (row.get_role(), row.to_deposit().key);
+        let keys = Vec::from_iter(rows.iter().map(|row| row.to_deposit().key));
+        let old_indices = [Role::Validator, Role::Builder]
+            .map(|role| self.registry.get_keys(role).find_all(&keys));
+        for (position, (row, is_proven)) in rows.iter().zip(are_proven).enumerate() {
+            let (role, key) = (row.get_role(), keys[position]);
             let (old_keys, new_keys) = (self.registry.get_keys(role), &mut new_keys[role as usize]);
             let index = old_keys.len() + new_keys.len();
-            let is_new = !new_keys.contains(&key) && old_keys.find(&key).is_none();
+            let is_new = !new_keys.contains(&key) && old_indices[role as usize][position].is_none();
             if is_proven && is_new && index < MAX_LIST_LENGTH {
                 new_keys.push(key);
                 self.push_registry_row(role, row.amount);

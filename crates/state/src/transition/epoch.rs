@@ -27,6 +27,31 @@ fn get_hysteresis_margin(balance: Gwei, weight: u16) -> i64 {
     (excess.wrapping_add(DOWNWARD_THRESHOLD) | upper_threshold.wrapping_sub(excess)) as i64
 }
 
+/// For each chunk of balances, whether `is_within_thresholds` is known to hold. The pass that pays the rewards finds
+/// that, which saves a second one.
+pub(super) type StableChunks = Vec<bool>;
+
+/// Returns false if a balance is below its downward threshold, or if `checks_upward`, above its upward one.
+pub(super) fn is_within_thresholds(
+    balances: &[Gwei],
+    weights: &[u16],
+    checks_upward: bool,
+) -> bool {
+    let max_balance = |weight: u16| match checks_upward {
+        true => Gwei::MAX,
+        false => u64::from(weight) * GWEI_PER_INCREMENT,
+    };
+    run_vectorized(
+        #[inline(always)]
+        || {
+            let margins = balances.iter().zip(weights).map(|(balance, weight)| {
+                get_hysteresis_margin(max_balance(*weight).min(*balance), *weight)
+            });
+            margins.fold(0, |bits, margin| bits | margin) >= 0
+        },
+    )
+}
+
 impl BeaconState {
     /// Runs at the last slot of an epoch, after its block root is recorded.
     pub(super) fn process_epoch(
@@ -35,10 +60,10 @@ impl BeaconState {
         proof_check: ProofCheck,
     ) -> Result<(), StateError> {
         self.process_finality();
-        self.process_rewards()?;
+        let stable_chunks = self.process_rewards()?;
         let has_weight_change = match self.ledger {
-            Some(_) => self.process_ledger(config, proof_check),
-            None => self.update_effective_balances() | self.process_exits(),
+            Some(_) => self.process_ledger(config, proof_check, &stable_chunks),
+            None => self.update_effective_balances(&stable_chunks) | self.process_exits(),
         };
         if has_weight_change {
             self.stake_index = Arc::default();
@@ -72,30 +97,26 @@ impl BeaconState {
     }
 
     /// Runs the steps of version 2. Returns whether an effective balance changed.
-    fn process_ledger(&mut self, config: &NetworkConfig, proof_check: ProofCheck) -> bool {
+    fn process_ledger(
+        &mut self,
+        config: &NetworkConfig,
+        proof_check: ProofCheck,
+        stable_chunks: &[bool],
+    ) -> bool {
         self.settle_escrow();
-        let has_weight_change = self.process_churn();
+        let has_weight_change = self.process_churn(stable_chunks);
         self.process_deposits(config, proof_check);
         self.process_withdrawals();
         has_weight_change
     }
 
     /// Applies the hysteresis and ejection of version 1. Returns whether an effective balance changed.
-    fn update_effective_balances(&mut self) -> bool {
+    fn update_effective_balances(&mut self, stable_chunks: &[bool]) -> bool {
         let mut changes = Vec::new();
-        for (chunk_index, balances) in self.columns.balances.iter_chunks().enumerate() {
+        for chunk_index in (0..stable_chunks.len()).filter(|index| !stable_chunks[*index]) {
             let start = chunk_index * Column::<Gwei>::CHUNK_ITEMS;
+            let balances = self.columns.balances.get_chunk(chunk_index);
             let weights = &*self.columns.effective_balances.get_run(start, balances.len());
-            let get_margin =
-                |(balance, weight): (&Gwei, &u16)| get_hysteresis_margin(*balance, *weight);
-            let margins = balances.iter().zip(weights).map(get_margin);
-            if run_vectorized(
-                #[inline(always)]
-                || margins.fold(0, |bits, margin| bits | margin),
-            ) >= 0
-            {
-                continue;
-            }
             for ((index, balance), weight) in (start..).zip(&*balances).zip(weights) {
                 if get_hysteresis_margin(*balance, *weight) < 0
                     && self.columns.validator_flags.get(index) & EXITED == 0

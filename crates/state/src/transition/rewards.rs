@@ -3,6 +3,7 @@
 use cassowary_types::Gwei;
 use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 
+use super::epoch::{StableChunks, is_within_thresholds};
 use crate::column::{Column, is_all_zero};
 use crate::fields::GWEI_PER_INCREMENT;
 use crate::participation::{FLAG_COUNT, HEAD_FLAG, SOURCE_FLAG, TARGET_FLAG};
@@ -177,7 +178,7 @@ impl BeaconState {
     }
 
     /// Pays for the votes of the previous epoch, and for the blocks of the current one.
-    pub(super) fn process_rewards(&mut self) -> Result<(), StateError> {
+    pub(super) fn process_rewards(&mut self) -> Result<StableChunks, StateError> {
         let (mut masks, mut deltas) = (Vec::new(), FlagDeltas::default());
         if let Some(previous_epoch) = self.get_epoch().checked_sub(1)
             && let (is_leaking, false) = self.classify_epoch(previous_epoch)
@@ -190,8 +191,7 @@ impl BeaconState {
             }
         }
         let block_deltas = self.take_pending_rewards();
-        self.update_balances(&masks, deltas, &block_deltas);
-        Ok(())
+        Ok(self.update_balances(&masks, deltas, &block_deltas))
     }
 
     /// Applies `flag_deltas` and the inactivity penalties to the validators that `masks` covers, and then
@@ -201,14 +201,17 @@ impl BeaconState {
         mut masks: &[u8],
         flag_deltas: FlagDeltas,
         mut block_deltas: &[(usize, i64)],
-    ) {
+    ) -> StableChunks {
         const CHUNK_ITEMS: usize = Column::<Gwei>::CHUNK_ITEMS;
         let (columns, mut rewards, mut penalties) = (&mut self.columns, 0, 0);
-        for start in (0..columns.balances.len()).step_by(CHUNK_ITEMS) {
+        let mut stable_chunks = vec![false; columns.balances.tree.get_chunk_count()];
+        for (start, is_stable) in (0..).step_by(CHUNK_ITEMS).zip(&mut stable_chunks) {
             let masks = masks.split_off(..masks.len().min(CHUNK_ITEMS)).unwrap_or_default();
             let count = block_deltas.iter().take_while(|it| it.0 < start + CHUNK_ITEMS).count();
             let block_deltas = block_deltas.split_off(..count).unwrap_or_default();
-            let weights = &*columns.effective_balances.get_run(start, masks.len());
+            columns.effective_balances.prefetch_after(start);
+            let item_count = CHUNK_ITEMS.min(columns.balances.len() - start);
+            let weights = &*columns.effective_balances.get_run(start, item_count);
             // A chunk of exited validators stays shared, and keeps its root.
             if block_deltas.is_empty() && is_all_zero(bytemuck::cast_slice(weights)) {
                 continue;
@@ -224,9 +227,11 @@ impl BeaconState {
                     let issuance = apply_delta(&mut balances[index - start], delta);
                     (rewards, penalties) = (rewards + issuance.0, penalties + issuance.1);
                 }
+                *is_stable = is_within_thresholds(balances, weights, self.ledger.is_none());
             });
         }
         self.record_issuance(rewards, penalties);
+        stable_chunks
     }
 
     pub(super) fn compute_flag_deltas(&self, is_leaking: bool) -> FlagDeltas {

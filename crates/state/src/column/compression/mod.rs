@@ -133,6 +133,10 @@ impl CompressedWords {
         join_halves(upper.unwrap_or(self.shared_half), self.halves[index])
     }
 
+    pub fn prefetch_halves(&self) {
+        crate::simd::prefetch(&*self.halves);
+    }
+
     pub fn count_bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.halves)
     }
