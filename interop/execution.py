@@ -100,6 +100,6 @@ def write_genesis(directory: Path, fork: str) -> None:
     """Writes the JWT secret, and execution-genesis.json with `fork` as its last."""
     genesis = json.loads((INTEROP_DIRECTORY / "execution-genesis.json").read_text())
     if fork == "cancun":
-        del genesis["config"]["pragueTime"]
+        del genesis["config"]["pragueTime"], genesis["config"]["blobSchedule"]["prague"]
     (directory / "execution-genesis.json").write_text(json.dumps(genesis))
     (directory / "jwt.hex").write_text(JWT_SECRET)

@@ -12,8 +12,8 @@ import statistics
 import subprocess
 import threading
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from hashlib import sha256
@@ -30,6 +30,7 @@ from harness import INTEROP_DIRECTORY, TIMEOUT_SECONDS, Node, find_free_address,
 HISTORY_SLOTS = 332
 PARTITION_SLOTS = range(8, 22)
 KILL_INTERVAL_SECONDS = 30
+LARGE_BLOCK_BYTES = 2_000_000
 SCENARIO = """
 seed = 1
 signatures = "bls"
@@ -52,6 +53,8 @@ class Load:
     batch_length: int
     #: A build of ethrex-host, for the two followers that build. The late one runs EthereumJS.
     ethrex: Path | None = None
+    #: The length of each transaction's data.
+    data_bytes: int = 0
 
 
 @dataclass
@@ -150,17 +153,17 @@ class Run:
             if event.get("payload_status") == "full":
                 self.full_head_times[int(event["slot"])] = int(event["unix_time_us"]) / 1e6
 
-    def start_late_node(self, node: Node, peer_address: str) -> Node:
+    def start_late_node(self, node: Node, peer_address: str) -> tuple[Node, Process]:
         """It keeps no old payload, and so has to fetch each one for its connector."""
         api_address = find_free_address(socket.SOCK_STREAM)
-        self.start_process(
+        process = self.start_process(
             "late-node",
             *[str(BINARY), "node", f"--network={self.network_path}", f"--api={api_address}"],
             *[f"--{name}-dir={self.directory / f'late-{name}'}" for name in ("data", "keys")],
             *[f"--checkpoint-url={node.api_url}", f"--peer={peer_address}", "--no-listen"],
             *["--history-share=0", "--payload-retention=0"],
         )
-        return Node(f"http://{api_address}")
+        return Node(f"http://{api_address}"), process
 
 
 def create_next_block(builder: Builder, client: Client, slot: int) -> ExecutionBlock | None:
@@ -233,7 +236,7 @@ def count_orphaned_heads(follower: Follower) -> int:
     return sum(follower.client.get_block(number)["hash"] != hash_ for number, hash_ in heads)
 
 
-def measure_added_ms(run: Run, follower: Follower) -> list[float]:
+def measure_added_ms(run: Run, follower: Follower, min_block_bytes: int) -> list[float]:
     """Returns the times from the node's full head to the client's, less the client's own."""
     first_heads = {head["slot"]: head for head in reversed(follower.list_heads())}
     return sorted(
@@ -242,16 +245,33 @@ def measure_added_ms(run: Run, follower: Follower) -> list[float]:
         for slot, head in first_heads.items()
         if slot in run.full_head_times
         and not any(start <= run.full_head_times[slot] <= end for start, end in follower.outages)
+        and int(follower.client.get_block(head["number"])["size"], 16) >= min_block_bytes
     )
 
 
-def restart_process(process: Process, follower: Follower) -> None:
-    head_count, kill_time = len(follower.list_heads()), time.time()
-    process.kill()
-    process.start()
-    wait_until(f"heads after {process.log_path}", lambda: follower.list_heads()[head_count + 1 :])
+@contextmanager
+def expect_recovery(follower: Follower) -> Iterator[None]:
+    """Waits for the follower's heads to resume after the context, which kills a process."""
+    kill_time = time.time()
+    yield
+    head_count = len(follower.list_heads())
+    wait_until(f"heads at {follower.client.name}", lambda: follower.list_heads()[head_count + 1 :])
     # The kill can also interrupt the slot before it.
     follower.outages.append((kill_time - 1, time.time()))
+
+
+def restart_process(process: Process, follower: Follower) -> None:
+    with expect_recovery(follower):
+        process.kill()
+        process.start()
+
+
+def restart_node(run: Run, entry: dict[str, Any], follower: Follower) -> None:
+    """`entry` describes a process that devnet has started."""
+    with expect_recovery(follower):
+        os.kill(entry["pid"], signal.SIGKILL)
+        wait_until("the node's exit", lambda: not Path(f"/proc/{entry['pid']}").exists())
+        run.start_process(f"{follower.client.name}-restarted-node", *entry["argv"])
 
 
 def check_followers(directory: Path, load: Load) -> None:
@@ -274,7 +294,7 @@ def check_followers(directory: Path, load: Load) -> None:
         majority = run.start_follower(started[1], node, keys[1], "--bid-value=3000000")
         run.repeat_in_thread(lambda: run.record_head_times(node))
         majority.client.wait_for_number(1)
-        counts = [str(load.transaction_count), str(load.batch_length)]
+        counts = [str(load.transaction_count), str(load.batch_length), str(load.data_bytes)]
         tsx = INTEROP_DIRECTORY / "node_modules/.bin/tsx"
         wallet_path = INTEROP_DIRECTORY / "wallet.ts"
         wallet = run.start_process("wallet", tsx, wallet_path, majority.client.rpc_url, *counts)
@@ -288,9 +308,8 @@ def check_followers(directory: Path, load: Load) -> None:
         targets += [(it.client_process, it) for it in (minority, majority)]
         for target in targets:
             restart_process(*target)
-        os.kill(entries[0]["pid"], signal.SIGKILL)
-        wait_until("the node's exit", lambda: not Path(f"/proc/{entries[0]['pid']}").exists())
-        run.start_process("restarted-node", *entries[0]["argv"])
+        for entry, follower in zip(entries, (minority, majority), strict=True):
+            restart_node(run, entry, follower)
         report("each process was killed")
 
         late_client = run.start_client("late", None)
@@ -304,13 +323,20 @@ def check_followers(directory: Path, load: Load) -> None:
             restart_process(*target)
         assert wallet.handle.returncode == 0, wallet.log_path.read_text()[-2000:]
         peer_address = entries[1]["argv"][entries[1]["argv"].index("--listen") + 1]
-        late_node = run.start_late_node(node, peer_address)
+        late_node, late_process = run.start_late_node(node, peer_address)
         followers = [minority, majority, run.start_follower(late_client, late_node)]
         finalized_number, number = map(majority.client.get_number, ("finalized", "latest"))
-        followers[2].client.wait_for_number(1)
-        followers[2].connector.kill()
-        followers[2].connector.start()
         report("the wallet's transactions are finalized, and the late follower has started")
+        late = followers[2]
+        late.client.wait_for_number(1)
+        metrics = requests.get(f"{late_node.api_url}/metrics", timeout=TIMEOUT_SECONDS).text
+        reads = re.findall(r"^cassowary_history_reads_total(.*)", metrics, re.MULTILINE)
+        assert reads
+        for index, process in enumerate((late.connector, late.client_process, late_process)):
+            late.client.wait_for_number(1 + index * number // 4)
+            report(f"killing {process.log_path.stem} at block {late.client.get_number()}")
+            process.kill()
+            process.start()
 
         for it in range(1, number, 10):
             followers[2].client.wait_for_number(it)
@@ -328,13 +354,12 @@ def check_followers(directory: Path, load: Load) -> None:
             assert all(majority.client.get_block(it)["hash"] == hash_ for it, hash_ in set(samples))
         orphan_count = count_orphaned_heads(minority) + count_orphaned_heads(majority)
         assert orphan_count > 0
-        metrics = requests.get(f"{late_node.api_url}/metrics", timeout=TIMEOUT_SECONDS).text
-        reads = re.findall(r"^cassowary_history_reads_total(.*)", metrics, re.MULTILINE)
-        assert reads
         report(f"all agree up to block {number}; {orphan_count} orphaned; old reads {reads}")
-        added_ms = measure_added_ms(run, majority)
-        median, p99 = statistics.median(added_ms), added_ms[len(added_ms) * 99 // 100]
-        report(f"the connector added {median:.1f} ms, p99 {p99:.1f} ms, in {len(added_ms)} slots")
+        for min_block_bytes in (0, LARGE_BLOCK_BYTES):
+            if added_ms := measure_added_ms(run, majority, min_block_bytes):
+                median, p99 = statistics.median(added_ms), added_ms[len(added_ms) * 99 // 100]
+                blocks = f"{len(added_ms)} blocks of at least {min_block_bytes} bytes"
+                report(f"the connector added {median:.1f} ms, p99 {p99:.1f} ms, to {blocks}")
     report_path = run.network_path.with_name("report.json")
     assert json.loads(report_path.read_text())["violations"] == []
 
@@ -345,10 +370,13 @@ def main() -> None:
     parser.add_argument("--transactions", type=int, default=10_000)
     parser.add_argument("--slot-ms", type=int, default=1000)
     parser.add_argument("--batch", type=int, default=250)
+    parser.add_argument("--data-bytes", type=int, default=0, help="of each transaction")
     parser.add_argument("--ethrex", type=Path, required=True, help="a build of ethrex-host")
     options = parser.parse_args()
     options.directory.mkdir()
-    load = Load(options.slot_ms, options.transactions, options.batch, options.ethrex)
+    load = Load(
+        options.slot_ms, options.transactions, options.batch, options.ethrex, options.data_bytes
+    )
     check_followers(options.directory.resolve(), load)
 
 

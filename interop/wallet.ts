@@ -1,5 +1,6 @@
 // Deploys a counter with ethers, calls it COUNT times with up to BATCH calls pending, and prints its address.
-// usage: wallet.ts RPC_URL COUNT BATCH
+// Each call has DATA_BYTES zero bytes.
+// usage: wallet.ts RPC_URL COUNT BATCH DATA_BYTES
 import { setTimeout as sleep } from "node:timers/promises";
 import { ContractFactory, JsonRpcProvider, Wallet, getCreateAddress } from "ethers";
 
@@ -11,7 +12,8 @@ const SECRET_KEY = `0x${"1".padStart(64, "0")}`;
 const POLL_INTERVAL_MS = 200;
 const RESEND_INTERVAL_MS = 5000;
 
-const [url, count, batchLength] = [process.argv[2], Number(process.argv[3]), Number(process.argv[4])];
+const url = process.argv[2];
+const [count, batchLength, dataBytes] = process.argv.slice(3).map(Number);
 const provider = new JsonRpcProvider(url, 1337, { staticNetwork: true, cacheTimeout: -1 });
 const wallet = new Wallet(SECRET_KEY, provider);
 const address = getCreateAddress({ from: wallet.address, nonce: 0 });
@@ -21,7 +23,8 @@ async function sendTransaction(nonce: number): Promise<void> {
   if (nonce === 0) {
     await new ContractFactory([], DEPLOYMENT_CODE, wallet).deploy({ nonce, gasLimit: 100_000, ...fees });
   } else {
-    await wallet.sendTransaction({ to: address, nonce, gasLimit: 70_000, ...fees });
+    const data = `0x${"00".repeat(dataBytes)}`;
+    await wallet.sendTransaction({ to: address, nonce, data, gasLimit: 70_000 + 10 * dataBytes, ...fees });
   }
 }
 

@@ -10,7 +10,7 @@ use alloy_primitives::Address;
 use cassowary_api::client::ApiClient;
 use cassowary_node::builder::{BuilderKey, FixedPolicy, run_builder_with_source};
 use cassowary_storage::{OsDisk, create_directory_durably};
-use cassowary_types::{NetworkConfig, read_system_time};
+use cassowary_types::{NetworkConfig, Root, read_system_time};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -18,10 +18,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::client::{CallError, EngineClient};
+use crate::client::{CallError, ClientConfig, EngineClient};
 use crate::config_file::check_config_file;
 use crate::machine::{Action, EngineMachine, Event, NodeView};
-use crate::rules::{DerivationRules, ExecutionConfig, ExecutionHead, Fork};
+use crate::rules::{DerivationRules, ExecutionConfig, ExecutionHead};
 use crate::source::{BuildRequest, EngineSource};
 use crate::store::StoreError;
 use crate::{EngineError, node};
@@ -47,7 +47,7 @@ pub struct EngineOptions {
     pub build: Option<BuildOptions>,
 }
 
-async fn wait_for_client(client: &EngineClient) -> Result<ExecutionConfig, CallError> {
+async fn wait_for_client(client: &EngineClient) -> Result<ClientConfig, CallError> {
     let mut log_time = Instant::now();
     loop {
         match client.get_config().await {
@@ -69,11 +69,15 @@ pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineErro
     let describe_error =
         |cause| EngineError::StateDirectory { path: state_directory.clone(), cause };
     let disk = OsDisk::open(&state_directory).map_err(|it| describe_error(it.into()))?;
-    let execution = wait_for_client(&client).await?;
+    let ClientConfig { execution, max_blob_count } = wait_for_client(&client).await?;
+    if let Some(count @ 1..) = max_blob_count.filter(|_| build.is_some()) {
+        return Err(EngineError::BlobsPermitted(count));
+    }
     check_config_file(&execution_path, execution)?;
     let rules = DerivationRules { network: network.clone(), execution };
     let fee_recipient = build.as_ref().map_or(Address::ZERO, |build| build.fee_recipient);
-    let machine = EngineMachine::open(rules, &disk, fee_recipient).map_err(describe_error)?;
+    let machine =
+        EngineMachine::open(rules.clone(), &disk, fee_recipient).map_err(describe_error)?;
     let ExecutionConfig { chain_id, fork, genesis_hash, .. } = execution;
     tracing::info!(chain_id, ?fork, %genesis_hash, "started the connector");
 
@@ -86,12 +90,13 @@ pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineErro
         let (source, nodes) = (Arc::new(EngineSource { directory, requests }), vec![node.clone()]);
         builder.spawn(run_builder_with_source(network.clone(), key, nodes, policy, source));
     }
-    let (view_sender, views) = watch::channel(None);
+    let (views, stored_roots) = (watch::Sender::new(None), watch::Sender::new(Root::ZERO));
+    let receivers = (views.subscribe(), stored_roots.subscribe());
     let node = node.with_progress_timeout(node::PROGRESS_TIMEOUT);
-    let driver = Driver { network: &network, node: &node, client: &client, fork };
+    let driver = Driver { rules: Arc::new(rules), node: &node, client: &client };
     tokio::select! {
-        error = node::watch_node(&node, &network, view_sender) => Err(error),
-        result = driver.run_machine(machine, views, build_requests) => result.map_err(describe_error),
+        error = node::watch_node(&node, &network, node::Announcements { views, stored_roots }) => Err(error),
+        result = driver.run_machine(machine, receivers, build_requests) => result.map_err(describe_error),
         Some(result) = builder.join_next() => {
             let error = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
             Err(describe_error(error.into()))
@@ -100,17 +105,16 @@ pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineErro
 }
 
 struct Driver<'a> {
-    network: &'a NetworkConfig,
+    rules: Arc<DerivationRules>,
     node: &'a ApiClient,
     client: &'a EngineClient,
-    fork: Fork,
 }
 
 impl Driver<'_> {
     async fn run_machine(
         &self,
         mut machine: EngineMachine,
-        mut views: watch::Receiver<Option<NodeView>>,
+        (mut views, mut stored_roots): (watch::Receiver<Option<NodeView>>, watch::Receiver<Root>),
         mut build_requests: mpsc::Receiver<BuildRequest>,
     ) -> Result<Infallible, StoreError> {
         let start_time = Instant::now();
@@ -123,12 +127,12 @@ impl Driver<'_> {
             for action in actions {
                 match action {
                     Action::SendToNode { id, request } => {
-                        let result = node::send_request(self.node, request);
+                        let result = node::send_request(self.node, request, self.rules.clone());
                         tasks.push(result.map(move |it| Ok(Event::from_result(id, it))).boxed());
                     }
                     Action::SendToClient { id, request } => {
                         (call_id, client_start_time) = (Some(id), Instant::now());
-                        let result = self.client.send_request(request, self.fork);
+                        let result = self.client.send_request(request, self.rules.execution.fork);
                         tasks.push(result.map(move |it| Ok(Event::from_result(id, it))).boxed());
                     }
                     Action::Sync(job) => {
@@ -154,10 +158,11 @@ impl Driver<'_> {
                     (client_duration, client_start_time) = (Duration::ZERO, Instant::now());
                     Event::View(view)
                 }
+                Ok(()) = stored_roots.changed() => Event::PayloadStored(*stored_roots.borrow_and_update()),
                 Some(request) = build_requests.recv() => {
                     let BuildRequest { slot, parent, .. } = request;
-                    let timeout = self.network.get_slot_start(slot).saturating_sub(read_system_time());
-                    let timeout = timeout.min(self.network.get_slot_duration());
+                    let timeout = self.rules.network.get_slot_start(slot).saturating_sub(read_system_time());
+                    let timeout = timeout.min(self.rules.network.get_slot_duration());
                     last_build_id += 1;
                     replies.insert(last_build_id, request);
                     Event::BuildRequested { build_id: last_build_id, slot, parent, timeout }

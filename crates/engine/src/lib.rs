@@ -20,8 +20,8 @@ pub use client::{CallError, EngineClient};
 pub use config_file::EXECUTION_FILE;
 pub use driver::{BuildOptions, EngineOptions, run_engine};
 pub use rules::{
-    DerivationRules, ExecutionBlock, ExecutionConfig, ExecutionHead, Fork, PayloadContext,
-    RULES_VERSION, SkipReason,
+    DecodedPayload, DerivationRules, ExecutionBlock, ExecutionConfig, ExecutionHead, Fork,
+    PayloadContext, RULES_VERSION, SkipReason,
 };
 pub use store::StoreError;
 
@@ -38,6 +38,11 @@ pub enum EngineError {
          expected {expected:?}"
     )]
     OtherNetwork { actual: (u64, Root), expected: (u64, Root) },
+    #[error(
+        "the execution genesis permits {0} blobs a block, so one blob transaction in the client's pool \
+         would stop all bids; set \"max\": 0 and \"target\": 1 in its blobSchedule"
+    )]
+    BlobsPermitted(u64),
     #[error(transparent)]
     Client(#[from] CallError),
 }

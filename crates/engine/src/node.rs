@@ -1,28 +1,46 @@
 //! The connector's requests to its node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_api::BlockId;
-use cassowary_api::client::{ApiClient, ClientError};
+use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::EventTopic;
-use cassowary_types::{NetworkConfig, TreeHash};
+use cassowary_types::{NetworkConfig, Root, TreeHash};
 use tokio::sync::watch;
 
 use crate::EngineError;
 use crate::machine::{BlockSummary, NodeRequest, NodeView, Response};
+use crate::rules::DerivationRules;
 
 /// A node can wait 8 s for the holders of an old payload.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
-pub async fn send_request(node: &ApiClient, request: NodeRequest) -> Result<Response, ClientError> {
+/// The latest of each kind of the node's announcements.
+pub struct Announcements {
+    pub views: watch::Sender<Option<NodeView>>,
+    /// The roots of the blocks whose payloads it has stored.
+    pub stored_roots: watch::Sender<Root>,
+}
+
+pub async fn send_request(
+    node: &ApiClient,
+    request: NodeRequest,
+    rules: Arc<DerivationRules>,
+) -> Result<Response, ClientError> {
     match request {
         NodeRequest::Block(id) => {
             Ok(Response::Block(BlockSummary::new(&node.get_block(id).await?.message)))
         }
         NodeRequest::Payload(slot) => {
-            Ok(Response::Payload(node.get_envelope(BlockId::Slot(slot)).await?.message.payload))
+            let payload = node.get_envelope(BlockId::Slot(slot)).await?.message.payload;
+            let decoded = tokio::task::spawn_blocking(move || rules.decode_payload(&payload)).await;
+            Ok(Response::Payload(
+                decoded.unwrap_or_else(|it| std::panic::resume_unwind(it.into_panic())),
+            ))
         }
+        NodeRequest::BidParents(slot) => node.get_bid_parents(slot).await.map(Response::BidParents),
         NodeRequest::Ancestors { first_slot, count, finalized_root } => {
             let records = node.get_history_records(first_slot, count, Some(finalized_root)).await?;
             let ancestors = (first_slot..).zip(records).map(|(slot, record)| {
@@ -39,10 +57,12 @@ pub async fn send_request(node: &ApiClient, request: NodeRequest) -> Result<Resp
 async fn publish_views(
     node: &ApiClient,
     config: &NetworkConfig,
-    views: &watch::Sender<Option<NodeView>>,
+    Announcements { views, stored_roots }: &Announcements,
     has_failed: &mut bool,
 ) -> Result<Option<EngineError>, ClientError> {
-    let mut stream = node.subscribe(&[EventTopic::HeadV2, EventTopic::FinalizedCheckpoint]).await?;
+    let topics =
+        [EventTopic::HeadV2, EventTopic::FinalizedCheckpoint, EventTopic::ExecutionPayload];
+    let mut stream = node.subscribe(&topics).await?;
     let genesis = node.get_genesis().await?;
     let actual = (genesis.genesis_time, genesis.genesis_validators_root);
     let expected = (config.genesis_time, config.genesis_validators_root);
@@ -59,8 +79,10 @@ async fn publish_views(
             views.send_if_modified(|current| std::mem::replace(current, view) != view);
         }
         let event = tokio::time::timeout(config.get_slot_duration(), stream.read_event()).await;
-        if matches!(event.ok().transpose()?, Some(None)) {
-            return Ok(None);
+        match event.ok().transpose()? {
+            Some(None) => return Ok(None),
+            Some(Some(Event::Payload(event))) => _ = stored_roots.send_replace(event.block_root),
+            _ => {}
         }
     }
 }
@@ -69,11 +91,11 @@ async fn publish_views(
 pub async fn watch_node(
     node: &ApiClient,
     config: &NetworkConfig,
-    views: watch::Sender<Option<NodeView>>,
+    announcements: Announcements,
 ) -> EngineError {
     let mut has_failed = false;
     loop {
-        match publish_views(node, config, &views, &mut has_failed).await {
+        match publish_views(node, config, &announcements, &mut has_failed).await {
             Ok(Some(error)) => return error,
             Err(error) if !std::mem::replace(&mut has_failed, true) => {
                 tracing::warn!(node = node.get_url(), %error, "cannot follow the node");

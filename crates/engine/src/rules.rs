@@ -1,13 +1,15 @@
 //! Version 1 of the rules that derive an execution chain. `docs/applications.md` specifies them, and
 //! `tests/rules-1.json` fixes them: any change of a result here needs a new `RULES_VERSION`.
 
+use std::sync::Arc;
+
 use alloy_consensus::proofs::ordered_trie_root_encoded;
 use alloy_consensus::{EMPTY_OMMER_ROOT_HASH, EMPTY_ROOT_HASH, Header};
 use alloy_eips::eip7685::Requests;
 use alloy_primitives::{Address, B64, Bytes, U256};
 use alloy_rpc_types_engine::{ExecutionPayloadV1, ExecutionPayloadV3, PayloadAttributes};
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Decode, Encode, NetworkConfig, Root, Signature, Slot};
+use cassowary_types::{Decode, Encode, ExecutionPayload, NetworkConfig, Root, Signature, Slot};
 use serde::{Deserialize, Serialize};
 
 pub const RULES_VERSION: u32 = 1;
@@ -28,6 +30,8 @@ const BLOB_TRANSACTION_TYPE: u8 = 3;
 pub enum Fork {
     Cancun,
     Prague,
+    /// Has Prague's header.
+    Osaka,
 }
 
 /// Identifies an execution chain and its rules.
@@ -67,6 +71,15 @@ pub struct ExecutionBlock {
     pub parent_beacon_block_root: Root,
     /// EIP-7685 requests. The block hash commits to them, and Cassowary ignores them.
     pub requests: Vec<Bytes>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DecodedPayload {
+    /// A bid commits to it.
+    pub hash: Root,
+    /// A proposer without a bid includes an empty payload.
+    pub is_empty: bool,
+    pub block: Result<Arc<ExecutionBlock>, SkipReason>,
 }
 
 /// The first check that a payload fails.
@@ -135,7 +148,7 @@ impl ExecutionBlock {
             blob_gas_used: Some(self.payload.blob_gas_used),
             excess_blob_gas: Some(self.payload.excess_blob_gas),
             parent_beacon_block_root: Some(self.parent_beacon_block_root),
-            requests_hash: (fork == Fork::Prague)
+            requests_hash: (fork != Fork::Cancun)
                 .then(|| Requests::new(self.requests.clone()).requests_hash()),
             ..Header::default()
         };
@@ -159,7 +172,7 @@ impl ExecutionBlock {
             let first_byte = *transaction.first().ok_or(SkipReason::EmptyTransaction)?;
             require(first_byte != BLOB_TRANSACTION_TYPE, SkipReason::Blobs)?;
         }
-        let is_well_formed = (fork == Fork::Prague || requests.is_empty())
+        let is_well_formed = (fork != Fork::Cancun || requests.is_empty())
             && requests.iter().all(|it| matches!(it[..], [0..=MAX_REQUEST_TYPE, _, ..]))
             && requests.is_sorted_by(|left, right| left.first() < right.first());
         require(is_well_formed, SkipReason::Requests)?;
@@ -196,11 +209,15 @@ impl DerivationRules {
         self.network.get_slot_start(slot).as_secs()
     }
 
+    /// Returns the first slot whose timestamp is at least `timestamp`.
+    pub fn find_first_slot(&self, timestamp: u64) -> Slot {
+        let seconds = timestamp.saturating_sub(self.network.genesis_time);
+        seconds.saturating_mul(1000).div_ceil(self.network.slot_duration_ms)
+    }
+
     /// Returns the first slot after slot 0 whose timestamp exceeds that of the execution genesis.
     pub fn get_start_slot(&self) -> Slot {
-        let timestamp = self.execution.genesis_timestamp.saturating_add(1);
-        let seconds = timestamp.saturating_sub(self.network.genesis_time);
-        seconds.saturating_mul(1000).div_ceil(self.network.slot_duration_ms).max(1)
+        self.find_first_slot(self.execution.genesis_timestamp.saturating_add(1)).max(1)
     }
 
     /// Returns the RANDAO mix of the block of `slot`.
@@ -223,14 +240,32 @@ impl DerivationRules {
         block.check_form(self.execution.fork).map(|()| block)
     }
 
+    /// Does all the work that is linear in the payload's size.
+    pub fn decode_payload(&self, payload: &ExecutionPayload) -> DecodedPayload {
+        DecodedPayload {
+            hash: payload.compute_hash(),
+            is_empty: payload.transactions.is_empty(),
+            block: self.decode_block(&payload.transactions).map(Arc::new),
+        }
+    }
+
     /// Returns the block that the client has to judge, or why the payload is skipped.
     pub fn check_payload(
         &self,
         context: &PayloadContext,
         content: &[u8],
     ) -> Result<ExecutionBlock, SkipReason> {
-        require(self.may_extend(context.parent, context.slot), SkipReason::EarlySlot)?;
         let block = self.decode_block(content)?;
+        self.check_context(context, &block).map(|()| block)
+    }
+
+    /// Runs the checks that `decode_block` leaves out.
+    pub fn check_context(
+        &self,
+        context: &PayloadContext,
+        block: &ExecutionBlock,
+    ) -> Result<(), SkipReason> {
+        require(self.may_extend(context.parent, context.slot), SkipReason::EarlySlot)?;
         let (fields, beacon_root) = (block.get_fields(), block.parent_beacon_block_root);
         for (name, is_derived) in [
             ("parent_hash", fields.parent_hash == context.parent.hash),
@@ -241,7 +276,7 @@ impl DerivationRules {
         ] {
             require(is_derived, SkipReason::Mismatch(name))?;
         }
-        Ok(block)
+        Ok(())
     }
 
     pub fn create_attributes(

@@ -1,4 +1,6 @@
-//! Has the client build a block from its pool, for each slot and branch that the builder bids on.
+//! Has the client build a block from its pool, for each branch that the builder bids on while it is the head.
+//! The Engine API builds only on the client's head, and moving that and back would show its users another branch.
+//! Without a PTC majority, the node's head is full only in the next slot, so the proposer's choice counts too.
 
 use std::time::Duration;
 
@@ -6,8 +8,10 @@ use alloy_rpc_types_engine::PayloadId;
 use cassowary_api::schema::BidParent;
 use cassowary_types::Slot;
 
-use super::executing::{Call, Forkchoice, Task};
-use super::{Action, ClientRequest, EngineMachine, Fetch, Response, UNEXPECTED_RESPONSE};
+use super::executing::{Call, Forkchoice};
+use super::{
+    Action, ClientRequest, EngineMachine, Fetch, NodeRequest, Response, UNEXPECTED_RESPONSE,
+};
 use crate::rules::PayloadContext;
 use crate::store::StoreError;
 
@@ -16,24 +20,15 @@ pub(super) struct Build {
     id: u64,
     slot: Slot,
     parent: BidParent,
-    request_time: Duration,
     deadline: Duration,
     /// The client's handle, and when to get its block.
     started: Option<(PayloadId, PayloadContext, Duration)>,
 }
 
 impl Build {
-    pub fn new(id: u64, slot: Slot, parent: BidParent, now: Duration, timeout: Duration) -> Self {
-        Self { id, slot, parent, request_time: now, deadline: now + timeout, started: None }
+    pub fn new(id: u64, slot: Slot, parent: BidParent, deadline: Duration) -> Self {
+        Self { id, slot, parent, deadline, started: None }
     }
-}
-
-enum BuildParent {
-    /// The path lacks the branch's block, or the client cannot judge its payload on its head.
-    Unknown,
-    /// The branch has a payload that the path leaves out, and that the client has yet to execute.
-    Unexecuted(Task),
-    Ready(PayloadContext),
 }
 
 impl EngineMachine {
@@ -49,6 +44,9 @@ impl EngineMachine {
     }
 
     pub(super) fn expire_builds(&mut self) {
+        if self.is_due(self.extension_end_time) {
+            self.path.extended_root = None;
+        }
         for build in self.builds.clone() {
             if self.is_due(build.deadline) {
                 if matches!(
@@ -63,78 +61,43 @@ impl EngineMachine {
         }
     }
 
-    fn find_build_parent(&self, build: &Build) -> BuildParent {
-        let (Some((index, has_payload)), Some(client)) =
-            (self.path.find_branch(build.parent), &self.client)
-        else {
-            return BuildParent::Unknown;
-        };
-        let (block, mut head) = (self.path.get_block(index), self.path.get_context(index).parent);
-        if has_payload {
-            let outcome = self.path.store.find_outcome(block.root).filter(|outcome| {
-                *outcome == head
-                    || client.side_hash == Some(outcome.hash)
-                    || self.path.find_head(outcome.number).is_ok_and(|it| it == Some(*outcome))
-            });
-            let Some(outcome) = outcome else {
-                if head != client.executed {
-                    return BuildParent::Unknown;
+    /// Starts at most one call. The client must have the node's head.
+    pub(super) fn advance_builds(&mut self) -> Result<(), StoreError> {
+        for Build { id: build_id, slot, parent, started, .. } in self.builds.clone() {
+            match started {
+                Some((id, context, time)) if self.is_due(time) => {
+                    let parent_block_root = context.parent_block_root;
+                    let request = ClientRequest::GetPayload { id, parent_block_root };
+                    self.call_client(request, Call::FinishBuild { build_id, context });
                 }
-                return BuildParent::Unexecuted(Task::Decide { index, slot: block.slot });
-            };
-            head = outcome;
-        }
-        BuildParent::Ready(self.path.get_child_context(index, build.slot, head))
-    }
-
-    pub(super) fn list_build_parent_slots(&self) -> impl Iterator<Item = Slot> {
-        self.builds.iter().filter_map(|build| match self.find_build_parent(build) {
-            BuildParent::Unexecuted(task) => Some(task.get_slot()),
-            _ => None,
-        })
-    }
-
-    pub(super) fn is_only_for_build(&self, fetch: Fetch) -> bool {
-        let mut slots = self.list_build_parent_slots();
-        self.path.iter_undecided().next().is_none() && slots.any(|it| fetch == Fetch::Payload(it))
-    }
-
-    /// Like `advance_client`, once the client has the node's head.
-    pub(super) fn advance_builds(&mut self) -> Result<bool, StoreError> {
-        let mut is_filling = false;
-        for build in self.builds.clone() {
-            let Some((id, context, time)) = build.started else { continue };
-            is_filling = true;
-            if self.is_due(time) {
-                let (build_id, parent_block_root) = (build.id, context.parent_block_root);
-                let request = ClientRequest::GetPayload { id, parent_block_root };
-                self.call_client(request, Call::FinishBuild { build_id, context });
-                return Ok(false);
-            }
-        }
-        for build in self.builds.clone().into_iter().filter(|build| build.started.is_none()) {
-            let parent = self.find_build_parent(&build);
-            let head = self.path.get_derived_head();
-            // The head's branch most likely wins, so no other delays it.
-            if !matches!(parent, BuildParent::Ready(context) if context.parent == head)
-                && (is_filling || !self.is_due(build.request_time + self.get_fill_duration()))
-            {
-                continue;
-            }
-            match parent {
-                BuildParent::Unknown => {}
-                BuildParent::Unexecuted(task) if self.start_task(task, false)? => return Ok(true),
-                BuildParent::Unexecuted(_) => {}
-                BuildParent::Ready(context) => self.start_build(build.id, context)?,
+                Some(_) => {}
+                None => {
+                    if self.path.omits_payload_of(parent) {
+                        self.start_fetch(Fetch::BidParents(slot), NodeRequest::BidParents(slot));
+                    }
+                    if let Some(context) = self.path.find_child_context(parent, slot)
+                        && context.parent == self.path.get_derived_head()
+                    {
+                        self.start_build(build_id, context)?;
+                    }
+                }
             }
             if self.call.is_some() {
                 break;
             }
         }
-        Ok(false)
+        Ok(())
     }
 
-    /// The Engine API builds only on the client's head. The next poll moves that back.
+    pub(super) fn handle_preferred_branch(&mut self, fetch: Fetch, branch: Option<BidParent>) {
+        // The payload can still arrive before the bid is due.
+        self.fetches.entry(fetch).or_default().retry_time = self.get_retry_time();
+        if let Some(branch) = branch.filter(|branch| self.path.omits_payload_of(*branch)) {
+            self.path.extended_root = Some(branch.parent_block_root);
+            self.extension_end_time = self.now + self.path.rules.network.get_slot_duration();
+        }
+    }
+
     fn start_build(&mut self, build_id: u64, context: PayloadContext) -> Result<(), StoreError> {
         if !self.path.rules.may_extend(context.parent, context.slot) {
             self.finish_build(build_id, None);
@@ -168,11 +131,10 @@ impl EngineMachine {
                 let latest_time = build.deadline.saturating_sub(2 * fill_duration);
                 build.started = Some((*id, context, latest_time.min(self.now + fill_duration)));
             }
-            (Ok(None), Some(_)) if context.parent == self.path.get_derived_head() => {
+            (Ok(None), Some(_)) => {
                 self.warn_of_stall("the client refuses to build on the head");
                 self.finish_build(build_id, None)
             }
-            // A client may refuse to build on an ancestor of its head.
             _ => self.finish_build(build_id, None),
         }
         result.map(drop)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use alloy_rpc_types_engine::{ForkchoiceState, PayloadStatus, PayloadStatusEnum};
 use cassowary_types::{Root, Slot};
 
+use super::recovery::Precedent;
 use super::{
     Action, ClientBlock, ClientRequest, ClientStatus, EngineMachine, Fetch, MAX_READ_AHEAD_COUNT,
     Response, UNEXPECTED_RESPONSE,
@@ -30,8 +31,7 @@ pub(super) struct ClientLink {
     finalized: ClientBlock,
     /// The last accepted update. It expires, since a client can restart between two calls.
     forkchoice: Option<(ForkchoiceState, Duration)>,
-    /// The hash of the last valid block that is not on the path.
-    pub side_hash: Option<Root>,
+    pub precedent: Precedent,
 }
 
 /// A payload that the client has to execute.
@@ -70,11 +70,10 @@ impl Forkchoice {
 
 #[derive(Clone, Copy)]
 pub(super) struct Execution {
-    head: ExecutionHead,
+    pub head: ExecutionHead,
     parent_hash: Root,
     /// The root of the payload's block and the head before it, unless the payload has an outcome.
-    undecided: Option<(Root, ExecutionHead)>,
-    is_on_path: bool,
+    pub undecided: Option<(Root, ExecutionHead)>,
 }
 
 /// What the running request to the client is for.
@@ -82,9 +81,18 @@ pub(super) enum Call {
     Status,
     Search(ExecutionHead),
     Execute(Execution),
+    /// Asks for the finalized block with the payload's number.
+    Compare(Execution),
     Update(Forkchoice),
-    StartBuild { build_id: u64, forkchoice: Forkchoice, context: PayloadContext },
-    FinishBuild { build_id: u64, context: PayloadContext },
+    StartBuild {
+        build_id: u64,
+        forkchoice: Forkchoice,
+        context: PayloadContext,
+    },
+    FinishBuild {
+        build_id: u64,
+        context: PayloadContext,
+    },
 }
 
 impl EngineMachine {
@@ -131,8 +139,8 @@ impl EngineMachine {
             return Ok(false);
         }
         match task {
-            Some(task) => self.start_task(task, true),
-            None if is_current => self.advance_builds(),
+            Some(task) => self.start_task(task),
+            None if is_current => self.advance_builds().map(|()| false),
             None => Ok(false),
         }
     }
@@ -225,23 +233,22 @@ impl EngineMachine {
 
     /// Returns true if the checks have skipped the payload. A payload that the node has not proven, by
     /// the bid or by the derived hash, is fetched again.
-    pub(super) fn start_task(&mut self, task: Task, is_on_path: bool) -> Result<bool, StoreError> {
+    fn start_task(&mut self, task: Task) -> Result<bool, StoreError> {
         let (slot, rules) = (task.get_slot(), &self.path.rules);
-        let Some(payload) = self.payloads.get(&slot) else { return Ok(false) };
+        let Some(payload) = self.payloads.get(&slot).cloned() else { return Ok(false) };
         let checked = match task {
-            Task::Replay(head) => (rules.decode_block(&payload.transactions).ok())
+            Task::Replay(head) => (payload.block.ok())
                 .filter(|block| block.get_fields().block_hash == head.hash)
                 .map(|block| (block, None)),
             Task::Decide { index, .. }
-                if payload.compute_hash() == self.path.get_block(index).payload_hash =>
+                if payload.hash == self.path.get_block(index).payload_hash =>
             {
                 let (context, root) =
                     (self.path.get_context(index), self.path.get_block(index).root);
-                match rules.check_payload(&context, &payload.transactions) {
+                match payload.block.and_then(|it| rules.check_context(&context, &it).map(|()| it)) {
                     Ok(block) => Some((block, Some((root, context.parent)))),
                     Err(reason) => {
-                        // A proposer without a bid includes an empty payload.
-                        if !payload.transactions.is_empty() {
+                        if !payload.is_empty {
                             self.log_skip(slot, reason);
                         }
                         self.path.store.insert_outcome(slot, root, context.parent)?;
@@ -257,12 +264,11 @@ impl EngineMachine {
             return Ok(false);
         };
         let fields = block.get_fields();
-        if !self.prepare_parent(fields.block_number)? {
-            return Ok(false);
-        }
         let head = ExecutionHead { hash: fields.block_hash, number: fields.block_number, slot };
-        let execution = Execution { head, parent_hash: fields.parent_hash, undecided, is_on_path };
-        self.call_client(ClientRequest::NewPayload(block.into()), Call::Execute(execution));
+        let execution = Execution { head, parent_hash: fields.parent_hash, undecided };
+        if !self.consult_precedent(execution) && self.prepare_parent(head.number)? {
+            self.call_client(ClientRequest::NewPayload(block), Call::Execute(execution));
+        }
         Ok(false)
     }
 
@@ -277,6 +283,9 @@ impl EngineMachine {
                 self.handle_search_result(head, hash == Some(head.hash))
             }
             (Call::Execute(execution), result) => self.handle_verdict(execution, result)?,
+            (Call::Compare(execution), Ok(Response::BlockHash(hash))) => {
+                self.handle_finalized_hash(execution, hash)?
+            }
             (Call::Update(forkchoice), Ok(Response::Forkchoice(updated))) => self
                 .record_forkchoice(forkchoice, &updated.payload_status)
                 .map(|()| self.report_head(forkchoice)),
@@ -301,8 +310,9 @@ impl EngineMachine {
             return Err(format!("the client has {actual:?}, expected {expected:?}"));
         }
         let genesis = self.path.rules.get_genesis_head();
-        let finalized = status.finalized.filter(|it| it.number <= status.head_number);
-        let finalized = finalized.unwrap_or(ClientBlock { hash: genesis.hash, number: 0 });
+        let finalized = status.finalized.filter(|(block, _)| block.number <= status.head_number);
+        let (finalized, origin) = finalized
+            .unwrap_or((ClientBlock { hash: genesis.hash, number: 0 }, Default::default()));
         self.client = Some(ClientLink {
             executed: genesis,
             search_end: self.max_search_end.clamp(finalized.number, status.head_number),
@@ -310,7 +320,7 @@ impl EngineMachine {
             head_number: status.head_number,
             finalized,
             forkchoice: None,
-            side_hash: None,
+            precedent: Precedent::new(finalized.number, origin),
         });
         Ok(())
     }
@@ -344,7 +354,7 @@ impl EngineMachine {
         execution: Execution,
         result: Result<Response, String>,
     ) -> Result<Result<(), String>, StoreError> {
-        let Execution { head, parent_hash, undecided, is_on_path } = execution;
+        let Execution { head, parent_hash, undecided } = execution;
         let ExecutionHead { slot, number, .. } = head;
         let error = match result {
             Ok(Response::Verdict(PayloadStatus { status: PayloadStatusEnum::Valid, .. })) => {
@@ -355,8 +365,7 @@ impl EngineMachine {
                 match &mut self.client {
                     // No update can make it canonical, so the search has to show that it is.
                     Some(client) if number <= client.finalized.number => {}
-                    Some(client) if is_on_path => (client.executed, client.search_end) = (head, 0),
-                    Some(client) => client.side_hash = Some(head.hash),
+                    Some(client) => (client.executed, client.search_end) = (head, 0),
                     None => {}
                 }
                 return Ok(Ok(()));
@@ -378,8 +387,8 @@ impl EngineMachine {
             Ok(Response::Verdict(PayloadStatus { status, .. })) => {
                 let advice = match &self.client {
                     Some(client) if client.finalized.number >= number => {
-                        "; the state directory is older than the client, so restore it or start \
-                         the client with an empty database"
+                        "; the node is behind the client, or the client's database is of another \
+                         network"
                     }
                     _ => "",
                 };

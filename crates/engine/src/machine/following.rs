@@ -10,7 +10,7 @@ use cassowary_types::{Root, Slot};
 use super::{BlockSummary, EngineMachine, Fetch, MAX_READ_AHEAD_COUNT, NodeRequest, NodeView};
 use crate::store::StoreError;
 
-const ANCESTORS_PER_REQUEST: u64 = 64;
+pub(super) const ANCESTORS_PER_REQUEST: u64 = 64;
 /// A search for the head's ancestors survives one failure for each this many blocks that it has found.
 const BLOCKS_PER_TOLERATED_FAILURE: usize = 32;
 const CONFLICT: &str = "the node's chain lacks a block that was finalized earlier; the node is \
@@ -53,6 +53,11 @@ impl EngineMachine {
             self.path.finalized = self.path.finalized.max((block.slot, block.root));
         }
         self.walk_from_head(view);
+    }
+
+    /// Returns the newest block that the node is known to have finalized.
+    pub(super) fn get_finalized_block(&self) -> (Slot, Root) {
+        self.following.checkpoint.unwrap_or_default().max(self.path.finalized)
     }
 
     /// The node's head is found anew once the path has its finalized block.

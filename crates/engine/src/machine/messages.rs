@@ -1,5 +1,6 @@
 //! What the machine and its driver exchange.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_rpc_types_engine::{
@@ -7,11 +8,9 @@ use alloy_rpc_types_engine::{
 };
 use cassowary_api::BlockId;
 use cassowary_api::schema::BidParent;
-use cassowary_types::{
-    BeaconBlock, Checkpoint, ExecutionPayload, Head, Root, Signature, Slot, TreeHash,
-};
+use cassowary_types::{BeaconBlock, Checkpoint, Head, Root, Signature, Slot, TreeHash};
 
-use crate::rules::{ExecutionBlock, ExecutionConfig, ExecutionHead};
+use crate::rules::{DecodedPayload, ExecutionBlock, ExecutionConfig, ExecutionHead};
 use crate::store::SyncJob;
 
 /// The only claims of the node that the machine believes.
@@ -53,17 +52,26 @@ pub struct ClientBlock {
     pub number: u64,
 }
 
+/// The fields of an execution block that locate it in Cassowary's chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockOrigin {
+    pub timestamp: u64,
+    pub parent_block_root: Root,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct ClientStatus {
     pub config: ExecutionConfig,
     pub head_number: u64,
-    pub finalized: Option<ClientBlock>,
+    pub finalized: Option<(ClientBlock, BlockOrigin)>,
 }
 
 #[derive(Clone, Debug)]
 pub enum NodeRequest {
     Block(BlockId),
     Payload(Slot),
+    /// The branches that the proposer of the slot may extend, its preferred one first.
+    BidParents(Slot),
     /// The last block at or before each slot, proven against `finalized_root`.
     Ancestors {
         first_slot: Slot,
@@ -77,7 +85,7 @@ pub enum ClientRequest {
     GetStatus,
     /// The hash of the canonical block with this number.
     GetBlockHash(u64),
-    NewPayload(Box<ExecutionBlock>),
+    NewPayload(Arc<ExecutionBlock>),
     UpdateForkchoice(ForkchoiceState, Option<Box<PayloadAttributes>>),
     GetPayload {
         id: PayloadId,
@@ -87,7 +95,8 @@ pub enum ClientRequest {
 
 pub enum Response {
     Block(BlockSummary),
-    Payload(ExecutionPayload),
+    Payload(DecodedPayload),
+    BidParents(Vec<BidParent>),
     Ancestors(Vec<(Slot, Root)>),
     Status(ClientStatus),
     BlockHash(Option<Root>),
@@ -123,9 +132,19 @@ pub enum Action {
 
 pub enum Event {
     View(NodeView),
-    Response { id: u64, result: Result<Response, String> },
+    /// The node has the payload of this block. The head is full only after the PTC's votes.
+    PayloadStored(Root),
+    Response {
+        id: u64,
+        result: Result<Response, String>,
+    },
     Synced,
-    BuildRequested { build_id: u64, slot: Slot, parent: BidParent, timeout: Duration },
+    BuildRequested {
+        build_id: u64,
+        slot: Slot,
+        parent: BidParent,
+        timeout: Duration,
+    },
 }
 
 impl Event {

@@ -7,6 +7,7 @@ mod executing;
 mod following;
 mod messages;
 mod path;
+mod recovery;
 #[cfg(test)]
 mod tests;
 
@@ -15,17 +16,17 @@ use std::time::Duration;
 
 use alloy_primitives::Address;
 use cassowary_storage::Disk;
-use cassowary_types::{ExecutionPayload, Root, Slot};
+use cassowary_types::{Root, Slot};
 pub use messages::{
-    Action, BlockSummary, ClientBlock, ClientRequest, ClientStatus, Event, NodeRequest, NodeView,
-    Response,
+    Action, BlockOrigin, BlockSummary, ClientBlock, ClientRequest, ClientStatus, Event,
+    NodeRequest, NodeView, Response,
 };
 
 use self::building::Build;
 use self::executing::{Call, ClientLink};
 use self::following::Following;
 use self::path::Path;
-use crate::rules::{DerivationRules, ExecutionHead};
+use crate::rules::{DecodedPayload, DerivationRules, ExecutionHead};
 use crate::store::{Position, Store, StoreError};
 
 /// Of blocks, and of payloads.
@@ -41,7 +42,13 @@ const UNEXPECTED_RESPONSE: &str = "the response is of another kind than its requ
 enum Fetch {
     Block(Root),
     Payload(Slot),
-    Ancestors { first_slot: Slot, checkpoint: (Slot, Root) },
+    Ancestors {
+        first_slot: Slot,
+        checkpoint: (Slot, Root),
+    },
+    /// The ancestors among which this `BlockOrigin::parent_block_root` must be.
+    Origin(Root),
+    BidParents(Slot),
 }
 
 #[derive(Default)]
@@ -56,7 +63,9 @@ pub struct EngineMachine {
     following: Following,
     fetches: BTreeMap<Fetch, FetchState>,
     /// Unverified answers of the node.
-    payloads: BTreeMap<Slot, ExecutionPayload>,
+    payloads: BTreeMap<Slot, DecodedPayload>,
+    /// The last block whose payload the node has announced.
+    stored_root: Option<Root>,
     /// `None` after a failure, since the client can have restarted with less of the chain.
     client: Option<ClientLink>,
     call: Option<(u64, Call)>,
@@ -69,6 +78,8 @@ pub struct EngineMachine {
     /// The last reported head, and the number of its finalized block.
     reported: Option<(ExecutionHead, u64)>,
     builds: Vec<Build>,
+    /// When `Path::extended_root` expires.
+    extension_end_time: Duration,
     fee_recipient: Address,
     /// The client gets no finality that a power loss could take from the store.
     durable_head: ExecutionHead,
@@ -99,6 +110,7 @@ impl EngineMachine {
             following: Following::default(),
             fetches: BTreeMap::new(),
             payloads: BTreeMap::new(),
+            stored_root: None,
             client: None,
             call: None,
             client_retry_time: Duration::ZERO,
@@ -106,6 +118,7 @@ impl EngineMachine {
             other_parent_count: 0,
             reported: None,
             builds: Vec::new(),
+            extension_end_time: Duration::ZERO,
             fee_recipient,
             syncing_anchor: None,
             actions: Vec::new(),
@@ -122,6 +135,7 @@ impl EngineMachine {
         self.now = now;
         match event {
             Event::View(view) => self.following.view = Some(view),
+            Event::PayloadStored(root) => self.stored_root = Some(root),
             Event::Response { id, result } => match self.call.take_if(|call| call.0 == id) {
                 Some((_, call)) => self.handle_client_response(call, result)?,
                 None => self.handle_node_response(id, result)?,
@@ -133,7 +147,7 @@ impl EngineMachine {
                 }
             }
             Event::BuildRequested { build_id, slot, parent, timeout } => {
-                self.builds.push(Build::new(build_id, slot, parent, now, timeout))
+                self.builds.push(Build::new(build_id, slot, parent, now + timeout))
             }
         }
         Ok(())
@@ -201,12 +215,14 @@ impl EngineMachine {
         let retry_time = self.get_retry_time();
         let state = self.fetches.entry(fetch).or_default();
         (state.retry_time, state.failure_count) = (retry_time, state.failure_count + 1);
-        // The payload of a branch that is only built on is often withheld.
-        if state.failure_count > TOLERATED_FAILURE_COUNT && !self.is_only_for_build(fetch) {
+        self.stored_root.take_if(|_| matches!(fetch, Fetch::Payload(_)));
+        if state.failure_count > TOLERATED_FAILURE_COUNT {
             let item = match fetch {
                 Fetch::Block(root) => format!("the block {root}"),
                 Fetch::Payload(slot) => format!("the payload of slot {slot}"),
                 Fetch::Ancestors { first_slot, .. } => format!("the record of slot {first_slot}"),
+                Fetch::BidParents(slot) => format!("the branches of slot {slot}"),
+                Fetch::Origin(root) => format!("the record of the block {root}"),
             };
             self.warn_of_stall(&format!("cannot get {item}: {error}"));
         }
@@ -234,6 +250,14 @@ impl EngineMachine {
             (Fetch::Ancestors { first_slot, checkpoint }, Ok(Response::Ancestors(ancestors))) => {
                 self.handle_ancestors(first_slot, checkpoint, ancestors)?
             }
+            (Fetch::BidParents(_), Ok(Response::BidParents(parents))) => {
+                self.handle_preferred_branch(fetch, parents.first().copied());
+                return Ok(());
+            }
+            (Fetch::Origin(root), Ok(Response::Ancestors(ancestors))) => {
+                self.handle_origin_ancestors(root, &ancestors);
+                Ok(())
+            }
             (_, result) => result.and(Err(UNEXPECTED_RESPONSE.into())),
         };
         match result {
@@ -245,7 +269,7 @@ impl EngineMachine {
 
     fn fetch_payloads(&mut self) -> Result<(), StoreError> {
         let mut slots = Vec::from_iter(self.list_tasks()?.iter().map(|task| task.get_slot()));
-        slots.extend(self.list_build_parent_slots());
+        slots.extend(self.stored_root.and_then(|root| self.path.find_undecided_head_slot(root)));
         self.payloads.retain(|slot, _| slots.contains(slot));
         for slot in slots {
             if !self.payloads.contains_key(&slot) {

@@ -21,6 +21,8 @@ pub(super) struct Path {
     pub justified_slot: Slot,
     /// `None` unless the last block is the node's head.
     pub head_status: Option<PayloadStatus>,
+    /// A block that counts as full while it is the head, since the next proposer extends its payload.
+    pub extended_root: Option<Root>,
 }
 
 impl Path {
@@ -34,6 +36,7 @@ impl Path {
             finalized: (anchor.slot, anchor.root),
             justified_slot: 0,
             head_status: None,
+            extended_root: None,
         }
     }
 
@@ -74,7 +77,9 @@ impl Path {
         let Some(block) = self.blocks.get(index) else { return false };
         let is_included = match self.blocks.get(index + 1) {
             Some(child) => child.parent.parent_payload_hash == block.payload_hash,
-            None => self.head_status == Some(PayloadStatus::Full),
+            None => self.head_status.is_some_and(|status| {
+                status == PayloadStatus::Full || self.extended_root == Some(block.root)
+            }),
         };
         is_included && block.slot >= self.rules.get_start_slot()
     }
@@ -142,6 +147,22 @@ impl Path {
         })
     }
 
+    /// Returns whether `branch` is the full one of the head's block, and the path leaves its payload out.
+    pub fn omits_payload_of(&self, branch: BidParent) -> bool {
+        self.head_status == Some(PayloadStatus::Empty)
+            && self.extended_root != Some(branch.parent_block_root)
+            && (self.blocks.back()).is_some_and(|block| {
+                (block.root, block.payload_hash)
+                    == (branch.parent_block_root, branch.parent_payload_hash)
+            })
+    }
+
+    /// Returns the slot of the block `root`, if it is the last one and its payload has no outcome.
+    pub fn find_undecided_head_slot(&self, root: Root) -> Option<Slot> {
+        let block = self.blocks.back().filter(|block| block.root == root)?;
+        self.store.find_outcome(root).is_none().then_some(block.slot)
+    }
+
     /// Returns the context of the payload of the block at `index`, which has a position.
     pub fn get_context(&self, index: usize) -> PayloadContext {
         let Position { slot, parent_mix, head, .. } = self.positions[index];
@@ -149,24 +170,21 @@ impl Path {
         PayloadContext { slot, parent_block_root, randao_mix: parent_mix, parent: head }
     }
 
-    /// Returns the index of the block of `branch`, if that has a position, and whether `branch` has
-    /// a payload of it that the rules may execute.
-    pub fn find_branch(&self, branch: BidParent) -> Option<(usize, bool)> {
-        let index = self.find_index(branch.parent_block_root)?;
-        let block = &self.blocks[index];
+    /// Returns the context of a payload of `slot` on `branch`, if the execution head of that is known.
+    pub fn find_child_context(&self, branch: BidParent, slot: Slot) -> Option<PayloadContext> {
+        let parent_block_root = branch.parent_block_root;
+        let index = self.find_index(parent_block_root)?;
+        let (block, position) = (&self.blocks[index], self.positions.get(index)?);
         let is_full = branch.parent_payload_hash == block.payload_hash;
-        let has_payload = is_full && block.slot >= self.rules.get_start_slot();
-        (index < self.positions.len()).then_some((index, has_payload))
-    }
-
-    /// Returns the context of a payload of `slot` in a child of the block at `index`.
-    pub fn get_child_context(
-        &self,
-        index: usize,
-        slot: Slot,
-        head: ExecutionHead,
-    ) -> PayloadContext {
-        let (parent_block_root, randao_mix) = (self.blocks[index].root, self.compute_mix(index));
-        PayloadContext { slot, parent_block_root, randao_mix, parent: head }
+        let parent = match is_full && block.slot >= self.rules.get_start_slot() {
+            true => self.store.find_outcome(block.root)?,
+            false => position.head,
+        };
+        Some(PayloadContext {
+            slot,
+            parent_block_root,
+            randao_mix: self.compute_mix(index),
+            parent,
+        })
     }
 }

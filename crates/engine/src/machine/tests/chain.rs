@@ -125,6 +125,8 @@ pub struct ModelChain {
     pub rules: DerivationRules,
     pub blocks: HashMap<Root, ModelBlock>,
     pub view: NodeView,
+    /// Whether the next proposer extends the payload of an empty head.
+    pub extends_payload: bool,
     /// The valid and the failing execution blocks, by hash.
     pub execution_blocks: HashMap<Root, ExecutionBlock>,
 }
@@ -143,7 +145,13 @@ impl ModelChain {
         let head = Head { root, slot: 0, payload_status: PayloadStatus::Empty };
         let view =
             NodeView { head, justified_root: root, finalized: Checkpoint { epoch: 0, root } };
-        Self { rules, blocks: [(root, genesis)].into(), view, execution_blocks: HashMap::new() }
+        Self {
+            rules,
+            blocks: [(root, genesis)].into(),
+            view,
+            extends_payload: false,
+            execution_blocks: HashMap::new(),
+        }
     }
 
     fn get_timestamp(&self, slot: Slot) -> u64 {
@@ -289,7 +297,14 @@ impl ModelChain {
             NodeRequest::Block(BlockId::Root(root)) => Response::Block(self.blocks[&root].summary),
             NodeRequest::Block(BlockId::Slot(slot)) => Response::Block(find_block(slot)?.summary),
             NodeRequest::Block(id) => panic!("unexpected request for the block {id}"),
-            NodeRequest::Payload(slot) => Response::Payload(find_block(slot)?.payload.clone()),
+            NodeRequest::Payload(slot) => {
+                Response::Payload(self.rules.decode_payload(&find_block(slot)?.payload))
+            }
+            NodeRequest::BidParents(_) => {
+                let full_head = Head { payload_status: PayloadStatus::Full, ..self.view.head };
+                let branch = if self.extends_payload { full_head } else { self.view.head };
+                Response::BidParents(vec![self.get_bid_parent(branch)])
+            }
             NodeRequest::Ancestors { first_slot, count, finalized_root } => {
                 assert!(
                     count > 0 && first_slot + count <= self.blocks[&finalized_root].summary.slot

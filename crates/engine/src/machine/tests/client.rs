@@ -1,5 +1,5 @@
 //! A model of an execution client. Like the real ones, it accepts withdrawals, any later timestamp, any
-//! known parent and any head.
+//! known parent and any head. It prunes the states before the parent of its finalized block.
 
 use std::collections::HashMap;
 
@@ -10,7 +10,7 @@ use alloy_rpc_types_engine::{
 use cassowary_types::Root;
 
 use super::chain::{FAILING_TRANSACTION, create_block};
-use crate::machine::{ClientBlock, ClientRequest, ClientStatus, Response};
+use crate::machine::{BlockOrigin, ClientBlock, ClientRequest, ClientStatus, Response};
 use crate::rules::{ExecutionBlock, ExecutionConfig};
 
 #[derive(Clone)]
@@ -18,6 +18,7 @@ pub struct ModelClient {
     pub config: ExecutionConfig,
     /// The number and the parent of each executed block.
     blocks: HashMap<Root, (u64, Root)>,
+    origins: HashMap<Root, BlockOrigin>,
     /// The canonical hashes by number.
     pub chain: Vec<Root>,
     pub safe: Root,
@@ -30,6 +31,7 @@ impl ModelClient {
         Self {
             config,
             blocks: [(config.genesis_hash, (0, Root::ZERO))].into(),
+            origins: HashMap::new(),
             chain: vec![config.genesis_hash],
             safe: config.genesis_hash,
             finalized: None,
@@ -59,7 +61,8 @@ impl ModelClient {
         if self.blocks.contains_key(&fields.block_hash) {
             return PayloadStatus::from_status(PayloadStatusEnum::Valid);
         }
-        if !self.blocks.contains_key(&fields.parent_hash) {
+        let is_pruned = self.finalized.is_some_and(|it| fields.block_number < it.number);
+        if is_pruned || !self.blocks.contains_key(&fields.parent_hash) {
             return PayloadStatus::from_status(PayloadStatusEnum::Syncing);
         }
         // EthereumJS answers BLOCKHASH from its canonical chain, also for a block beside it.
@@ -70,6 +73,8 @@ impl ModelClient {
             return PayloadStatus::new(status, Some(fields.parent_hash));
         }
         self.blocks.insert(fields.block_hash, (fields.block_number, fields.parent_hash));
+        let (timestamp, parent_block_root) = (fields.timestamp, block.parent_beacon_block_root);
+        self.origins.insert(fields.block_hash, BlockOrigin { timestamp, parent_block_root });
         PayloadStatus::from_status(PayloadStatusEnum::Valid)
     }
 
@@ -110,9 +115,10 @@ impl ModelClient {
     pub fn answer_request(&mut self, request: &ClientRequest) -> Result<Response, String> {
         Ok(match request {
             ClientRequest::GetStatus => {
-                let (config, finalized) = (self.config, self.finalized);
+                let get_origin = |hash| self.origins.get(&hash).copied().unwrap_or_default();
+                let finalized = self.finalized.map(|block| (block, get_origin(block.hash)));
                 Response::Status(ClientStatus {
-                    config,
+                    config: self.config,
                     head_number: self.get_head().number,
                     finalized,
                 })

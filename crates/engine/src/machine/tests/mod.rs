@@ -15,7 +15,7 @@ use cassowary_types::{Head, PayloadStatus, Root};
 
 use self::chain::{GENESIS_TIME, Kind, TRAPS, create_rules};
 use self::world::World;
-use super::{Action, ClientRequest, EngineMachine, NodeRequest, Response};
+use super::{Action, ClientRequest, EngineMachine, Event, NodeRequest, Response};
 use crate::store::StoreError;
 
 fn create_verdict(status: PayloadStatusEnum, latest_valid_hash: Option<Root>) -> Response {
@@ -92,10 +92,11 @@ fn missing_or_false_payload_stalls_and_skips_nothing() {
     for is_missing in [true, false] {
         let mut world = create_finalized_world();
         world.chain.add_full_blocks([Kind::Valid, Kind::Valid]);
+        let empty_payload = world.chain.rules.decode_payload(&Default::default());
         world.run_intercepted(|action| {
             let is_target =
                 matches!(action, Action::SendToNode { request: NodeRequest::Payload(101), .. });
-            let false_payload = (!is_missing).then(|| Response::Payload(Default::default()));
+            let false_payload = (!is_missing).then(|| Response::Payload(empty_payload.clone()));
             is_target.then(|| false_payload.ok_or("410".into()))
         });
         assert_eq!(world.client.get_head().number, 100);
@@ -202,6 +203,59 @@ fn lost_or_damaged_state_is_derived_again_without_lowering_finality() {
 }
 
 #[test]
+fn lost_state_is_derived_again_beside_a_client_that_has_pruned_invalid_payloads() {
+    for slot_duration_ms in [12_000, 400] {
+        let mut world = World::new(create_rules(slot_duration_ms, 0));
+        let kinds = [Kind::Valid, Kind::Failing, Kind::Empty].into_iter().cycle();
+        world.chain.add_full_blocks(kinds.take(200).chain(repeat_n(Kind::Failing, 99)));
+        world.chain.add_full_blocks(repeat_n(Kind::Valid, 30));
+        world.chain.finalize_epoch(10);
+        world.expect_convergence();
+        world.lose_state_directory();
+        world.chain.add_full_blocks(repeat_n(Kind::Valid, 3));
+        world.expect_convergence();
+        world.restart_client_at(0);
+        world.expect_convergence();
+    }
+}
+
+#[test]
+fn finalized_chain_of_another_networks_client_decides_no_payload() {
+    let mut world = World::default();
+    world.chain.add_block(world.chain.view.head, 1, Kind::Valid);
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 100));
+    world.chain.finalize_epoch(2);
+    let mut other_world = World::default();
+    // The roots of a model's blocks are their counts.
+    let genesis = other_world.chain.view.head;
+    other_world.chain.add_full_blocks([Kind::Empty]);
+    other_world.chain.view.head = genesis;
+    other_world.chain.add_full_blocks(repeat_n(Kind::Valid, 100));
+    other_world.chain.finalize_epoch(1);
+    other_world.expect_convergence();
+    world.client = other_world.client;
+    world.run_two_slots();
+    assert_eq!(world.head_numbers, [0; 0]);
+    world.restart_client_at(0);
+    world.expect_convergence();
+}
+
+#[test]
+fn stored_payload_is_fetched_before_the_head_is_full_and_executed_only_then() {
+    let mut world = create_finalized_world();
+    world.chain.add_block(world.chain.view.head, 101, Kind::Valid);
+    world.send_event(Event::PayloadStored(world.chain.view.head.root));
+    world.expect_convergence();
+    assert_eq!(world.sent_numbers, [0; 0]);
+    world.chain.view.head.payload_status = PayloadStatus::Full;
+    world.run_intercepted(|action| {
+        assert!(!matches!(action, Action::SendToNode { .. }));
+        None
+    });
+    assert!(world.has_converged());
+}
+
+#[test]
 fn state_of_another_execution_chain_is_refused() {
     let world = create_finalized_world();
     let mut rules = world.chain.rules.clone();
@@ -233,7 +287,7 @@ fn node_whose_chain_lacks_a_finalized_block_is_not_followed() {
             fork_view = world.chain.view;
         }
         world.chain.view = view;
-        world.send_event(super::Event::View(fork_view));
+        world.send_event(Event::View(fork_view));
         world.run_steps(1000);
         assert_eq!((world.client.get_head(), world.sent_numbers.len()), (head, 0));
         world.chain.add_full_blocks([Kind::Valid]);
@@ -249,7 +303,7 @@ fn finalized_block_is_kept_also_before_its_ancestors_are_executed() {
     world.chain.add_full_blocks(repeat_n(Kind::Valid, 60));
     world.chain.finalize_epoch(2);
     world.run_intercepted(|action| is_new_payload(action).then(|| Err("timeout".into())));
-    world.send_event(super::Event::View(old_view));
+    world.send_event(Event::View(old_view));
     world.run_steps(2000);
     assert!(world.has_converged());
 }
@@ -265,6 +319,7 @@ fn blocks_and_replayed_payloads_of_another_fork_are_not_used() {
     world.chain.finalize_epoch(2);
     let answers =
         Vec::from_iter((0..=100).map(|it| world.chain.find_ancestor(fork_root, it).clone()));
+    let rules = world.chain.rules.clone();
     for _ in 0..2 {
         world.restart_client_at(0);
         world.sent_numbers.clear();
@@ -272,9 +327,9 @@ fn blocks_and_replayed_payloads_of_another_fork_are_not_used() {
             Action::SendToNode { request: NodeRequest::Block(BlockId::Slot(slot)), .. } => {
                 Some(Ok(Response::Block(answers[slot as usize].summary)))
             }
-            Action::SendToNode { request: NodeRequest::Payload(slot), .. } => {
-                Some(Ok(Response::Payload(answers[slot as usize + 1].payload.clone())))
-            }
+            Action::SendToNode { request: NodeRequest::Payload(slot), .. } => Some(Ok(
+                Response::Payload(rules.decode_payload(&answers[slot as usize + 1].payload)),
+            )),
             _ => None,
         });
         assert_eq!(world.sent_numbers, [0; 0]);
@@ -307,32 +362,51 @@ fn late_follower_reads_nothing_from_before_the_execution_genesis() {
 }
 
 #[test]
-fn both_branches_are_built_and_the_head_returns() {
+fn only_the_heads_branch_is_built_and_the_clients_head_stays() {
     for head_status in [PayloadStatus::Full, PayloadStatus::Empty] {
         let mut world = create_finalized_world();
         world.chain.add_block(world.chain.view.head, 101, Kind::Valid);
         world.chain.view.head.payload_status = head_status;
         world.expect_convergence();
-        let ids = [PayloadStatus::Empty, PayloadStatus::Full].map(|payload_status| {
+        world.head_numbers.clear();
+        let statuses = [PayloadStatus::Empty, PayloadStatus::Full];
+        let ids = statuses.map(|payload_status| {
             world.request_build(Head { payload_status, ..world.chain.view.head }, 102)
         });
         world.expect_convergence();
-        assert_eq!(ids.map(|id| world.build_results[&id]), [true, true]);
+        assert_eq!(ids.map(|id| world.build_results[&id]), statuses.map(|it| it == head_status));
+        let number = world.client.get_head().number;
+        assert!(world.head_numbers.iter().all(|it| *it == number), "{:?}", world.head_numbers);
     }
 }
 
 #[test]
-fn withheld_payload_prevents_only_the_build_on_it() {
+fn branch_is_built_once_it_becomes_the_head() {
     let mut world = create_finalized_world();
     world.chain.add_block(world.chain.view.head, 101, Kind::Valid);
     world.expect_convergence();
-    let ids = [PayloadStatus::Full, PayloadStatus::Empty].map(|payload_status| {
-        world.request_build(Head { payload_status, ..world.chain.view.head }, 102)
-    });
-    world.run_intercepted(|action| {
-        matches!(action, Action::SendToNode { .. }).then(|| Err("503".into()))
-    });
-    assert_eq!(ids.map(|id| world.build_results[&id]), [false, true]);
+    let full_head = Head { payload_status: PayloadStatus::Full, ..world.chain.view.head };
+    let id = world.request_build(full_head, 102);
+    world.chain.view.head = full_head;
+    world.expect_convergence();
+    assert!(world.build_results[&id]);
+}
+
+#[test]
+fn payload_that_the_proposer_extends_without_a_ptc_majority_is_built_on() {
+    let mut world = create_finalized_world();
+    world.chain.add_block(world.chain.view.head, 101, Kind::Valid);
+    world.expect_convergence();
+    (world.chain.extends_payload, world.head_numbers) = (true, Vec::new());
+    let full_head = Head { payload_status: PayloadStatus::Full, ..world.chain.view.head };
+    let id = world.request_build(full_head, 102);
+    while !world.build_results.contains_key(&id) {
+        world.run_steps(1);
+    }
+    assert!(world.build_results[&id]);
+    world.chain.add_block(full_head, 102, Kind::Valid);
+    world.expect_convergence();
+    assert!(world.head_numbers.is_sorted(), "{:?}", world.head_numbers);
 }
 
 #[test]

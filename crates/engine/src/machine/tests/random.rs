@@ -141,9 +141,11 @@ fn run_seed(seed: u64) -> (u64, usize) {
             5..13 => run.world.publish_view(),
             13..15 => {
                 let parent = run.select_parent();
+                run.world.chain.extends_payload = run.random.random_bool(0.5);
                 run.world.request_build(parent, run.slot + 1);
             }
             15..17 => run.world.advance_time(),
+            17 => run.world.send_event(Event::PayloadStored(run.world.chain.view.head.root)),
             _ if run.world.pending.is_empty() => run.world.advance_time(),
             _ => run.answer_request(fault_share),
         }
