@@ -532,9 +532,11 @@ components:
                 bytes_per_day: { $ref: "#/components/schemas/Uint64" }
                 remaining_days: { description: Whole days until the reserve., $ref: "#/components/schemas/Uint64" }
                 at_reserve: { type: boolean }
-            complete: { type: boolean }
+            complete:
+              description: No record, period record or recent payload is missing, nor a required block that the node had.
+              type: boolean
             blocks_complete:
-              description: Like `complete`, without payload bodies, which peers may no longer have.
+              description: Every record and every block that the node should keep is stored. Payloads do not count.
               type: boolean
             verified_ranges:
               description: The first and last slot of each range, both inclusive.
