@@ -14,7 +14,6 @@ use cassowary_types::{
 };
 
 use super::Sync;
-use super::claims::PeerClaims;
 use super::fetch_class::{Encoding, FetchClass, FetchRequest};
 use super::fetches::Fetch;
 use super::limits::{BLOCKS_PER_QUEUE_WEIGHT, RESPONSE_TARGET_BYTES};
@@ -309,16 +308,9 @@ impl Sync {
                 self.discard_continuations(fetch.class, &importer.chain, context.now);
             }
             let claims = self.claims.get(&fetch.peer).filter(|_| new_count > 0);
-            // The status that began a long sync lacks the payloads and votes that the node's answer needs.
-            let is_sync_finished = fetch.class == FetchClass::HeadBlocks
-                && !self.exchange.is_current
-                && self.block_responses.is_empty()
-                && matches!(&fetch.subject, FetchRequest::Blocks(it) if importer.chain.has_block(it.target));
-            let needs_status = |claims: &PeerClaims| match fetch.class {
-                FetchClass::OtherBlocks => claims.needs_leaf_page(&importer.chain),
-                _ => is_sync_finished,
-            };
-            if claims.is_some_and(needs_status) {
+            if fetch.class == FetchClass::OtherBlocks
+                && claims.is_some_and(|claims| claims.needs_leaf_page(&importer.chain))
+            {
                 self.exchange.request_status(fetch.peer, context.now);
             }
             self.conclude_fetch(&fetch, result, context)?;

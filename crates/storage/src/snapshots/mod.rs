@@ -175,7 +175,7 @@ impl SnapshotStore {
 
 #[cfg(test)]
 mod tests {
-    use cassowary_state::{ChainBuilder, GenesisOptions};
+    use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
 
     use super::*;
     use crate::MemoryDisk;
@@ -195,7 +195,35 @@ mod tests {
                 if epoch < 3000 - 256 { MAX_REPLAY_EPOCHS } else { SNAPSHOT_INTERVAL_EPOCHS };
             assert!(epoch - store.find_base_epoch(epoch).unwrap() < limit, "epoch {epoch}");
         }
+        // After an unaligned snapshot, the next one is still at a multiple of the interval.
+        for epoch in [3010, 3039, 3040] {
+            anchor.checkpoint.epoch = epoch;
+            store.record_finalized(&anchor).unwrap();
+        }
+        assert_eq!([3039, 3040].map(|it| store.find_base_epoch(it)), [Some(3010), Some(3040)]);
         assert!(store.epochs.lock().len() <= 25, "{:?}", store.epochs);
+    }
+
+    #[test]
+    fn snapshot_has_no_key_and_loads_with_a_later_registry() {
+        let mut builder = ChainBuilder::with_options(&GenesisOptions {
+            parameters: Some(Default::default()),
+            account_count: 1,
+            ..Default::default()
+        });
+        let [anchor, later_anchor] = [0, 1].map(|_| {
+            let deposits = builder.build_deposits(0, 1, 32);
+            let operations = vec![builder.sign_operation(0, deposits)];
+            builder.build_block(&BlockOptions { operations, ..Default::default() }).unwrap();
+            builder.build_blocks(255).unwrap().pop().unwrap().to_anchor()
+        });
+        let (disk, root) = (Arc::<MemoryDisk>::default(), builder.get_config().genesis_block_root);
+        let store = SnapshotStore::open(disk.clone(), root).unwrap();
+        store.write_snapshot(&anchor).unwrap();
+        let length = disk.open_file("snapshot-8").unwrap().get_length().unwrap() as usize;
+        assert!(length < HEADER_BYTES + anchor.encode_without_keys().len());
+        let loaded = store.load(8, later_anchor.state.get_registry()).unwrap().unwrap();
+        assert_eq!(loaded.encode_with_keys(), anchor.encode_with_keys());
     }
 
     #[test]

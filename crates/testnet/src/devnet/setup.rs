@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
-use cassowary_storage::{HISTORY_DIRECTORY, KeyStore};
+use cassowary_storage::{HISTORY_DIRECTORY, KeyStore, create_marker_directory};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{Checkpoint, GENESIS_FILE, KEY_HINTS_FILE, NetworkConfig, Rules, Schedule};
 use clap::ValueEnum;
@@ -45,6 +45,11 @@ impl Setup<'_> {
         let data_directory = self.layout.get_data_directory(process);
         fs::create_dir_all(&keys_directory)?;
         fs::create_dir_all(&data_directory)?;
+        // With the markers of an earlier run at this path, a joiner would count as a wiped node and wait for a nonce.
+        let keys_path = keys_directory.canonicalize()?;
+        if let Ok(path) = create_marker_directory(&keys_path, config.genesis_block_root) {
+            fs::remove_dir_all(path)?;
+        }
         match (process.role, self.plan.get_class(process).has_history) {
             (Role::Node | Role::Hostile | Role::Relay, true) => {
                 ensure!(

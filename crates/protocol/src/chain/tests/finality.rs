@@ -169,3 +169,17 @@ fn head_advances_from_a_checkpoint_whose_descendants_are_lost() {
     let mut node = Harness::new(&ChainBuilder::from_anchor(7, config, &finalized.to_anchor()));
     assert_head_follows_own_blocks(&mut node, &builder, &finalized);
 }
+
+#[test]
+fn sync_of_a_finalizing_chain_stores_only_the_states_near_the_clock() {
+    for (participation, expected) in [(1.0, &[768][..]), (0.5, &[256, 512, 768])] {
+        let mut builder = create_builder();
+        let mut node = Harness::new(&builder);
+        for _ in 0..800 {
+            let built = build(&mut builder, BlockOptions { participation, ..Default::default() });
+            node.chain.import_block(built.block, 1100, true).unwrap();
+        }
+        let slots = node.chain.get_store().iter_states(1..Slot::MAX).map(|(slot, _)| slot);
+        assert_eq!(Vec::from_iter(slots), expected);
+    }
+}
