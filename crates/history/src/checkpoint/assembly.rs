@@ -138,7 +138,7 @@ impl Assembly {
     }
 
     /// Returns the checkpoint whose state is downloaded, once it is known.
-    pub fn get_state_checkpoint(&self) -> Option<Checkpoint> {
+    fn get_state_checkpoint(&self) -> Option<Checkpoint> {
         self.span.as_ref().map_or(Some(self.checkpoint), |span| Some(span.get_base()?.0))
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_state::{Anchor, Registry};
-use cassowary_types::p2p::RequestId;
+use cassowary_types::p2p::{PeerId, RequestId};
 use cassowary_types::{Checkpoint, NetworkConfig, Timestamp};
 
 use super::assembly::Assembly;
@@ -19,10 +19,13 @@ use crate::messages::HistoryQuery;
 
 /// The download fails when every peer has refused the checkpoint for this time.
 pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
-/// The direct route asks for a replay once the span's has had no piece for this time, and has no source.
-const SPAN_SEARCH_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The same if peers claim to be its sources. It exceeds a busy holder's time for the replay of a base.
-const SPAN_STALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// A peer is asked to replay the checkpoint this long after its first answer about the span. No other peer can
+/// extend that time.
+const REPLAY_DELAY: Duration = Duration::from_millis(1500);
+/// The same for a peer that offers the base. It exceeds a busy holder's time for the replay of a base.
+const BASE_SOURCE_REPLAY_DELAY: Duration = Duration::from_secs(20);
+/// Neither applies after this time of the download, in which peers may have reconnected.
+const MAX_REPLAY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CheckpointError {
@@ -61,6 +64,7 @@ pub struct CheckpointDownload {
     /// `None` if the node can run without the state, or if this route has failed.
     span: Option<RouteDownload>,
     is_optional: bool,
+    start_time: Timestamp,
     /// The route whose state is arriving. The other one is paused.
     active_route: Option<Route>,
 }
@@ -83,6 +87,7 @@ impl CheckpointDownload {
             direct: create_route(None, direct_id),
             span: (!is_optional).then(|| create_route(Some(Span::new(checkpoint)), span_id)),
             is_optional,
+            start_time: now,
             active_route: None,
         }
     }
@@ -124,15 +129,17 @@ impl CheckpointDownload {
         routes.filter_map(|route| route.pieces.get_deadline()).min()
     }
 
-    fn select_replay_policy(&self, now: Timestamp) -> ReplayPolicy {
-        let is_promising = |span: &RouteDownload| {
-            let timeout = if span.has_source() { SPAN_STALL_TIMEOUT } else { SPAN_SEARCH_TIMEOUT };
-            span.get_stall_time(now) < timeout
+    fn select_replay_policy(&self, route: Route, peer: PeerId, now: Timestamp) -> ReplayPolicy {
+        let is_delayed = |span: &RouteDownload| {
+            let delay =
+                if span.offers_base(peer) { BASE_SOURCE_REPLAY_DELAY } else { REPLAY_DELAY };
+            now < self.start_time + MAX_REPLAY_DELAY
+                && span.first_answer_times.get(&peer).is_none_or(|time| now < *time + delay)
         };
-        match self.span.as_ref().is_some_and(is_promising) {
-            true => ReplayPolicy::Never,
-            false if self.is_optional => ReplayPolicy::FromNearSnapshot,
-            false => ReplayPolicy::FromAnyState,
+        match route {
+            Route::Direct if self.span.as_ref().is_some_and(is_delayed) => ReplayPolicy::Never,
+            Route::Direct if !self.is_optional => ReplayPolicy::FromAnyState,
+            _ => ReplayPolicy::FromNearSnapshot,
         }
     }
 
@@ -149,18 +156,16 @@ impl CheckpointDownload {
     /// Returns what to send now, with the query of each `Action::Poll` and `Action::Request`.
     pub fn poll_actions(&mut self, now: Timestamp) -> Vec<(Route, Action, Option<HistoryQuery>)> {
         self.update_active_route(now);
-        let policies = [
-            (Route::Direct, self.select_replay_policy(now)),
-            (Route::Span, ReplayPolicy::FromNearSnapshot),
-        ];
         let mut actions = Vec::new();
-        for (route, policy) in policies {
-            let Some(download) = self.get_route(route) else { continue };
-            for action in download.poll_actions(now) {
+        for route in [Route::Direct, Route::Span] {
+            for action in self.get_route(route).map_or(Vec::new(), |it| it.poll_actions(now)) {
                 let query = match action {
-                    Action::Poll { peer } => Some(download.build_status_query(peer, policy, now)),
+                    Action::Poll { peer } => {
+                        let policy = self.select_replay_policy(route, peer, now);
+                        self.get_route(route).map(|it| it.build_status_query(peer, policy, now))
+                    }
                     Action::Request { peer, piece, .. } => {
-                        Some(download.build_piece_query(peer, piece.item))
+                        self.get_route(route).map(|it| it.build_piece_query(peer, piece.item))
                     }
                     _ => None,
                 };

@@ -21,6 +21,9 @@ use crate::messages::{CheckpointStatus, CheckpointStatusRequest, HistoryQuery, S
 const REPLAY_REQUEST_INTERVAL: Duration = Duration::from_millis(1500);
 /// After this time without a piece, the node looks for other peers and resumes the other route.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The other route also resumes if scarce pieces are missing this long after the manifest. Their only source may
+/// send one just before each `STALL_TIMEOUT`.
+const SCARCE_PIECES_TIMEOUT: Duration = Duration::from_secs(15);
 /// After this time of refusals, `ReplayPolicy::FromAnyState` asks all peers to replay.
 const LONG_REPLAY_DELAY: Duration = POLL_RETRY_INTERVAL;
 /// The node searches until this many peers offer scarce pieces of a span. Two home uplinks fill one downlink.
@@ -41,12 +44,15 @@ pub struct RouteDownload {
     /// Each peer's latest answer about the route's state.
     answers: BTreeMap<PeerId, Result<CheckpointStatus, Refusal>>,
     span_offers: BTreeMap<PeerId, SpanOffer>,
+    /// When each connected peer's first `HistoryQuery::SpanStatus` ended.
+    pub(super) first_answer_times: BTreeMap<PeerId, Timestamp>,
     replaying_peers: BTreeSet<PeerId>,
     /// The peers that have refused `HistoryQuery::ValidatorKeys`. They have no anchor, or run release 0.5.3.
     keyless_peers: BTreeSet<PeerId>,
     /// Whether it only polls its peers.
     is_paused: bool,
     last_progress_time: Timestamp,
+    manifest_time: Option<Timestamp>,
     /// Since when every peer that has answered refuses.
     refusal_time: Option<Timestamp>,
     result: Option<Result<Anchor, CheckpointError>>,
@@ -71,10 +77,12 @@ impl RouteDownload {
             assembly,
             answers: BTreeMap::new(),
             span_offers: BTreeMap::new(),
+            first_answer_times: BTreeMap::new(),
             replaying_peers: BTreeSet::new(),
             keyless_peers: BTreeSet::new(),
             is_paused: false,
             last_progress_time: now,
+            manifest_time: None,
             refusal_time: None,
             result: None,
         }
@@ -84,6 +92,7 @@ impl RouteDownload {
         self.pieces.remove_peer(peer, now);
         self.answers.remove(&peer);
         self.span_offers.remove(&peer);
+        self.first_answer_times.remove(&peer);
         self.replaying_peers.remove(&peer);
         self.keyless_peers.remove(&peer);
         self.refusal_time.take_if(|_| self.answers.is_empty());
@@ -104,6 +113,8 @@ impl RouteDownload {
         let is_direct = self.assembly.span.is_none();
         (self.assembly.has_manifest() || (is_direct && self.is_any_peer_ready()))
             && (self.assembly.is_replaying || now < self.last_progress_time + STALL_TIMEOUT)
+            && (self.manifest_time.is_none_or(|time| now < time + SCARCE_PIECES_TIMEOUT)
+                || self.assembly.list_scarce_pieces().is_empty())
     }
 
     pub(super) fn set_paused(&mut self, is_paused: bool, now: Timestamp) {
@@ -121,11 +132,9 @@ impl RouteDownload {
         self.answers.keys().map(select_scarce).filter(|pieces: &ItemSet| !pieces.is_empty())
     }
 
-    /// Returns whether a peer offers a missing piece, or the replay that the next one needs.
-    pub(super) fn has_source(&self) -> bool {
-        self.pieces.has_source()
-            || (self.assembly.get_state_checkpoint().is_some()
-                && self.answers.values().any(Result::is_ok))
+    pub(super) fn offers_base(&self, peer: PeerId) -> bool {
+        let offer = self.span_offers.get(&peer);
+        offer.is_some_and(|offer| offer.status.is_some() || !offer.pieces.words.is_empty())
     }
 
     fn needs_peers(&self, now: Timestamp) -> bool {
@@ -254,6 +263,7 @@ impl RouteDownload {
         result: Result<SpanOffer, RequestError>,
         now: Timestamp,
     ) {
+        self.first_answer_times.entry(peer).or_insert(now);
         let previous_offer = self.span_offers.remove(&peer);
         let status = result.and_then(|offer| {
             let status = offer.status.ok_or(Refusal::Unavailable.into());
@@ -357,6 +367,7 @@ impl RouteDownload {
 
     fn record_progress(&mut self, now: Timestamp) -> Result<(), Forgery> {
         (self.last_progress_time, self.refusal_time) = (now, None);
+        self.manifest_time = self.manifest_time.or(self.assembly.has_manifest().then_some(now));
         let outcome = self.assembly.try_finish();
         let missing = to_inventory(self.assembly.get_missing_pieces());
         self.pieces.set_missing(missing, &Inventory::default(), now);

@@ -1,5 +1,7 @@
 //! Joining from the base of a checkpoint's span.
 
+use std::time::Duration;
+
 use cassowary_history::checkpoint::SPAN_EPOCHS;
 use cassowary_history::messages::HistoryQuery;
 use cassowary_storage::Disk;
@@ -90,5 +92,17 @@ fn checkpoint_is_replayed_by_a_peer_if_no_peer_serves_its_span() {
         network.legacy_peers.extend(is_legacy.then_some(holder));
         join_at(&mut network, epoch, true);
         assert!(has_used_direct_route(&network));
+    }
+}
+
+#[test]
+fn slow_source_of_the_span_does_not_delay_the_replay_of_another_peer() {
+    for behaviour in [Behaviour::Silent, Behaviour::Trickle] {
+        let mut network = Network::new(1);
+        network.add_hostile(behaviour, 1);
+        let holder = network.add_holder();
+        network.legacy_peers.insert(holder);
+        join_at(&mut network, 150, true);
+        assert!(network.now < Duration::from_secs(5), "{behaviour:?}: {:?}", network.now);
     }
 }
