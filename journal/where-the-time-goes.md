@@ -10,11 +10,10 @@ One machine of 32 cores holds about 250 nodes with a million validators, and a b
 
 A run of 1,000 nodes comes first, to size the hosts and to find what would waste the large one.
 
-After the first large run, three questions are left that one machine cannot answer:
+After the first large run, two questions are left that one machine cannot answer:
 
 - whether joiners that share a base state, and later turns for aggregators, remove the waits that it showed;
-- whether the busy load works when a payload takes four hops;
-- whether 200 and 400 ms hold under BLS at the brief's 6,000 processes.
+- whether the busy load works when a payload takes four hops.
 
 ## The table
 
