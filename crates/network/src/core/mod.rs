@@ -323,7 +323,10 @@ impl NetworkCore {
             (_, Some(peer)) if !self.manager.has_connection(peer) => self.remove_peer(peer),
             (HELLO_FRAME, _) => self.handle_hello(connection, &frame),
             (HELLO_REPLY_FRAME, _) => self.handle_hello_reply(connection, &frame),
-            (RELAY_FRAME, Some(peer)) => self.handle_relay_frame(peer, frame.body),
+            (RELAY_FRAME, Some(peer)) => {
+                self.relay.set_inbound_delay(peer, self.transport.get_inbound_delay(connection));
+                self.handle_relay_frame(peer, frame.body)
+            }
             (OWN_TOKEN_FRAME, Some(peer)) => self.store_token(peer, &frame.body),
             (REPLACED_TOKEN_FRAME, Some(peer)) => {
                 self.charge_messages(peer, EXCHANGE_MESSAGE_COST);

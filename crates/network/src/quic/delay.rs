@@ -33,6 +33,12 @@ impl DelayMeter {
         self.peer_delay = TICK * times.send_ticks.wrapping_sub(times.arrival_ticks).into();
     }
 
+    /// Returns the time that the last packet from the peer has spent in queues on its way.
+    pub fn get_inbound_delay(&self) -> Duration {
+        let min_transit_ticks = self.minima.map_or(self.transit_ticks, |(_, ticks)| ticks);
+        TICK * (self.transit_ticks.wrapping_sub(min_transit_ticks) as i16).max(0) as u32
+    }
+
     /// The last packet arrived at `now`, and acknowledges up to the one that was sent at `sent_at`.
     /// `min_elapsed` is the shortest time to an acknowledgement so far, also in the handshake.
     pub fn measure_delay(

@@ -484,6 +484,13 @@ impl Transport {
         })
     }
 
+    /// See `DelayMeter::get_inbound_delay`.
+    pub fn get_inbound_delay(&self, id: ConnectionId) -> Duration {
+        self.connections
+            .get(&id)
+            .map_or(Duration::ZERO, |it| it.path.delay_meter.get_inbound_delay())
+    }
+
     /// Returns a number that grows with each authenticated packet from the peer.
     pub fn count_received_frames(&self, id: ConnectionId) -> u64 {
         self.connections.get(&id).map_or(0, |it| it.count_activity_frames())

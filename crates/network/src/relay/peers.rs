@@ -93,6 +93,8 @@ pub(super) struct Peer {
     /// Random. Of equal peers, the lowest are providers.
     rank: u32,
     round_trip: Duration,
+    /// The time that the peer's last frame has spent in queues.
+    pub inbound_delay: Duration,
 }
 
 impl Peer {
@@ -148,6 +150,7 @@ impl Relay {
             is_reconnected: false,
             rank: self.random.random(),
             round_trip,
+            inbound_delay: Duration::ZERO,
             collector: CollectorRoute::default(),
             parent_backoff: Backoff::default(),
         };
@@ -187,6 +190,13 @@ impl Relay {
     pub fn set_round_trip(&mut self, id: PeerId, round_trip: Duration) {
         if let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) {
             peer.round_trip = round_trip;
+        }
+    }
+
+    /// Call it before `handle_frame`, with the time that the frame has spent in queues.
+    pub fn set_inbound_delay(&mut self, id: PeerId, delay: Duration) {
+        if let Some(peer) = self.peer_indices.get(&id).and_then(|it| self.peers.get_mut(it)) {
+            peer.inbound_delay = delay;
         }
     }
 

@@ -131,6 +131,27 @@ fn six_late_stripes_are_requested_from_the_backup_unless_the_parent_is_repairing
 }
 
 #[test]
+fn slow_ciphertext_is_repaired_later_only_if_all_sources_meet_a_queue() {
+    let ciphertext = vec![7; 1_000_000];
+    let shard_root = compute_shard_root(&ciphertext, 0).unwrap();
+    let message = PayloadSeal { ciphertext_bytes: 1_000_000, shard_root, ..Default::default() };
+    let seal = SignedPayloadSeal { message, ..Default::default() }.as_ssz_bytes();
+    let frames = Fixture::split_payload(Topic::SealedPayload, &[seal, ciphertext].concat());
+    for (delays_ms, is_delayed) in [([200; 3], true), ([200, 200, 5], false)] {
+        let (mut fixture, third_peer) = (create_child(), PeerId(Root::repeat_byte(3)));
+        fixture.relay.add_peer(third_peer, Direction::Inbound, ROUND_TRIP);
+        fixture.accept_header(frames[0].clone());
+        for (index, peer) in [PEERS[0], PEERS[1], third_peer].into_iter().enumerate() {
+            fixture.relay.set_inbound_delay(peer, Duration::from_millis(delays_ms[index]));
+            fixture.send_frame(peer, frames[1 + index].clone());
+            assert_eq!(list_requested_peers(&mut fixture, 110), []);
+        }
+        assert_eq!(list_requested_peers(&mut fixture, 200).is_empty(), is_delayed);
+        assert_eq!(list_requested_peers(&mut fixture, 200).is_empty(), !is_delayed);
+    }
+}
+
+#[test]
 fn late_payload_does_not_delay_the_repair_of_the_next() {
     let mut fixture = create_child();
     let (_, shards) = start_transfer(&mut fixture);

@@ -28,6 +28,11 @@ const HEADER_LEAD: Duration = Duration::from_millis(60);
 const MAX_REPAIR_DURATION: Duration = Duration::from_millis(120);
 /// A stripe that is this many times slower than `REFERENCE_RATE` on average also stalls.
 const MAX_SLOWDOWN: u32 = 5;
+/// A payload's *lag* is how far its shards are behind this many times their upload time.
+const LAG_FREE_SLOWDOWN: u32 = 2;
+/// Shards meet a *shared queue* if the last frames of all their sources, and of this many, have waited this long.
+const MIN_SHARED_QUEUE_SOURCE_COUNT: usize = 3;
+const MIN_SHARED_QUEUE_DELAY: Duration = Duration::from_millis(60);
 /// Peers that are queried at the first stall of a stripe without a backup. Each stall doubles it.
 const FIRST_QUERY_PEER_COUNT: usize = 8;
 /// Peers can drop queries and stop answering them, so they are repeated, ever more rarely.
@@ -70,10 +75,15 @@ pub struct Progress {
     row_time: Duration,
     timeout: Duration,
     timeout_extension: Duration,
+    /// The further time that a parent gets until the key is out.
+    sealed_extension: Duration,
+    /// The lag when the shards last met a shared queue. A repair would pass that too, so sources get further time.
+    lag: Duration,
+    received_bytes: usize,
     /// The time that a parent gets for its repair.
     repair_duration: Duration,
     header_at: Timestamp,
-    has_started: bool,
+    first_shard_at: Option<Timestamp>,
     is_reviewed: bool,
     /// When all queries are sent again.
     repeats_at: Timestamp,
@@ -121,12 +131,15 @@ impl Progress {
             row_time,
             timeout,
             timeout_extension: Duration::ZERO,
+            sealed_extension: compute_upload_time(layout.get_byte_count()).min(min_timeout * 2),
+            lag: Duration::ZERO,
+            received_bytes: 0,
             repair_duration: (compute_upload_time(layout.get_byte_count())
                 .saturating_sub(MIN_TIMEOUT)
                 * 4)
             .min(MAX_REPAIR_DURATION),
             header_at: now,
-            has_started: false,
+            first_shard_at: None,
             is_reviewed: false,
             repeats_at: now + MIN_REPEAT_INTERVAL,
             duplicate_count: 0,
@@ -138,7 +151,7 @@ impl Progress {
     pub fn record_shard(&mut self, stripe: usize, byte_count: usize, now: Timestamp) {
         let next_row_at = now + self.row_time;
         // The first shard tells when the other stripes start, more exactly than the header.
-        if !std::mem::replace(&mut self.has_started, true) {
+        if self.first_shard_at.is_none() {
             let delay = self.stripes[stripe].delay;
             for other in
                 self.stripes.iter_mut().filter(|it| it.stall_count == 0 && !it.is_late_at_parent)
@@ -146,10 +159,27 @@ impl Progress {
                 other.expected_at = next_row_at + other.delay.saturating_sub(delay);
             }
         }
+        self.received_bytes += byte_count;
+        self.first_shard_at.get_or_insert(now);
         let credit = compute_upload_time(byte_count * STRIPE_COUNT) * MAX_SLOWDOWN;
         let Stripe { expected_at, status, .. } = &mut self.stripes[stripe];
         *expected_at = (next_row_at + self.row_time).clamp(*expected_at, *expected_at + credit);
         *status = Status::Awaited;
+    }
+
+    /// Returns the time from which the timeout of `stripe` runs. A stripe without a source gains nothing by waiting.
+    fn get_due_time(&self, stripe: &Stripe) -> Timestamp {
+        stripe.expected_at
+            + match (stripe.status, stripe.stall_count, stripe.parent) {
+                (Status::Queried, ..) | (_, 0, None) => Duration::ZERO,
+                (_, 0, _) => self.lag * 2 + self.sealed_extension,
+                _ => self.lag,
+            }
+    }
+
+    /// Returns the stripes that have been due for `timeout` at `now`.
+    fn select_late_stripes(&self, timeout: Duration, now: Timestamp) -> StripeMask {
+        self.select_stripes(|stripe| self.get_due_time(stripe) + timeout <= now)
     }
 
     pub fn get_parent_stripes(&self, peer: PeerIndex) -> StripeMask {
@@ -165,11 +195,29 @@ impl Transfer {
     /// Ends the long timeout of a ciphertext. Shards that are late by now get all of the short one.
     pub fn handle_reveal(&mut self, now: Timestamp) {
         self.progress.timeout = compute_timeout(self.layout);
+        self.progress.sealed_extension = Duration::ZERO;
         self.progress.stripes.iter_mut().for_each(|it| it.expected_at = it.expected_at.max(now));
     }
 
     pub fn set_timeout_extension(&mut self, timeout_extension: Duration) {
         self.progress.timeout_extension = timeout_extension;
+    }
+
+    /// Call it after each new shard. A payload fills a queue before round trips show it.
+    pub fn update_lag(
+        &mut self,
+        get_inbound_delay: impl Fn(PeerIndex) -> Option<Duration> + Copy,
+        now: Timestamp,
+    ) {
+        let sources = self.exchanges.iter().filter(|(_, exchange)| exchange.delivered_count > 0);
+        let mut delays = sources.filter_map(move |(peer, _)| get_inbound_delay(*peer));
+        if delays.clone().count() >= MIN_SHARED_QUEUE_SOURCE_COUNT
+            && delays.all(|delay| delay >= MIN_SHARED_QUEUE_DELAY)
+            && let Some(started_at) = self.progress.first_shard_at
+        {
+            let duration = compute_upload_time(self.progress.received_bytes) * LAG_FREE_SLOWDOWN;
+            self.progress.lag = now.saturating_sub(started_at + HEADER_LEAD + duration);
+        }
     }
 
     fn get_timeout(&self) -> Duration {
@@ -257,22 +305,21 @@ impl Transfer {
             return None;
         }
         let timeout = self.get_timeout();
-        let late = self.progress.select_stripes(|it| it.expected_at + timeout <= now);
+        let late = self.progress.select_late_stripes(timeout, now);
         let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
         let mut needed = self.find_needed_stripes(late | queried);
         if !self.is_complete() {
             needed &= !self.find_postponed_stripes(needed, late);
             // Stripes that are about to stall again share the frames of those that stall now.
-            let nearly_late =
-                self.progress.select_stripes(|it| it.expected_at + timeout / 2 <= now);
+            let nearly_late = self.progress.select_late_stripes(timeout / 2, now);
             if needed & late != 0 {
                 self.query_stripes(needed & (late | queried & nearly_late), list_peers, now);
             }
             let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
             self.request_stripes(needed & queried, now, random);
         }
-        let stalls_at =
-            iter_stripes(needed).map(|it| self.progress.stripes[it].expected_at + timeout).min()?;
+        let stripes = iter_stripes(needed).map(|it| &self.progress.stripes[it]);
+        let stalls_at = stripes.map(|it| self.progress.get_due_time(it)).min()? + timeout;
         if !self.is_complete() {
             return Some(stalls_at);
         }
