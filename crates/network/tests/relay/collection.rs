@@ -44,7 +44,9 @@ impl Fixture {
             }
             votes.extend(frames.into_iter().filter(|it| it.0 == peer).map(|it| it.1));
         }
-        votes.retain(|frame| matches!(frame, Frame::Messages(_) | Frame::Contribution(..)));
+        votes.retain(|frame| {
+            matches!(frame, Frame::Messages(_) | Frame::Contribution(..) | Frame::Broadcast(..))
+        });
         votes
     }
 }
@@ -72,6 +74,61 @@ fn collector_floods_the_sum_of_the_valid_disjoint_contributions() {
     }
     let votes = [0..8, 7..9].map(|seats| (Topic::PtcVote, create_vote(seats)));
     assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[1]), [Frame::Messages(votes.into())]);
+}
+
+#[test]
+fn large_vote_skips_the_collector_until_the_majority() {
+    let mut fixture = Fixture::with_parent();
+    for (seats, is_large) in [(0..32, true), (32..257, true), (257..300, false)] {
+        let vote = create_vote(seats.clone());
+        fixture.relay.publish_message(Topic::PtcVote, vote.clone(), fixture.now);
+        let expected = if is_large {
+            Frame::Broadcast(Topic::PtcVote, vote)
+        } else {
+            create_contribution(seats)
+        };
+        assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[0])[0], expected);
+    }
+}
+
+#[test]
+fn only_a_large_vote_skips_the_batch_timer() {
+    let mut fixture = Fixture::new();
+    for (seats, expected_count) in [(0..1, 1), (1..32, 0), (32..64, 1)] {
+        fixture.send_frame(PEERS[0], create_flood(seats));
+        assert_eq!(fixture.run_timers().1.len(), expected_count);
+    }
+}
+
+#[test]
+fn timeout_extension_delays_only_a_small_sum() {
+    for (seat_count, is_flooded) in [(31, false), (32, true)] {
+        let mut fixture = Fixture::new();
+        fixture.relay.set_excess_delays(vec![Duration::from_millis(900)], Vec::new());
+        for seats in [0..16, 16..seat_count] {
+            fixture.relay.publish_message(Topic::PtcVote, create_vote(seats), fixture.now);
+        }
+        let sum = (PEERS[0], Frame::Broadcast(Topic::PtcVote, create_vote(0..seat_count)));
+        fixture.now += Duration::from_millis(29);
+        assert!(!fixture.run_timers().0.contains(&sum));
+        fixture.now += Duration::from_millis(1);
+        assert_eq!(fixture.run_timers().0.contains(&sum), is_flooded);
+        assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[0]).is_empty(), is_flooded);
+    }
+}
+
+#[test]
+fn broadcast_vote_goes_to_further_peers_only_where_it_enters_a_region() {
+    for (round_trip, is_forwarded) in [(ROUND_TRIP, true), (NEAR_ROUND_TRIP, false)] {
+        let (mut fixture, collector) = (Fixture::new(), CollectorRoute::default());
+        let interest = Frame::Interest { sequence: 2, subscribed: u128::MAX, pushed: 0, collector };
+        fixture.send_frame(PEERS[1], interest);
+        fixture.relay.set_round_trip(PEERS[0], round_trip);
+        fixture.relay.set_round_trip(PEERS[1], NEAR_ROUND_TRIP);
+        fixture.send_frame(PEERS[0], Frame::Broadcast(Topic::PtcVote, create_vote(0..32)));
+        let expected = Vec::from_iter(is_forwarded.then(|| create_flood(0..32)));
+        assert_eq!(fixture.collect_votes(Verdict::Accept, PEERS[1]), expected);
+    }
 }
 
 #[test]
