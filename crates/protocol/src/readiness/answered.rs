@@ -154,8 +154,11 @@ impl ReadinessMachine {
         is_new_slot: bool,
     ) -> Result<(), StorageError> {
         let mut value = self.clocks.build_last_current(chain.get_config(), chain.get_head());
-        value.base_root = find_base_root(chain);
         let last = self.record.get_last_current();
+        if !is_new_slot && last.is_some_and(|last| last.head_root == value.head_root) {
+            return Ok(());
+        }
+        value.base_root = find_base_root(chain);
         // Only a marker that had matched before the answer names a head that the node has reported.
         if let Some(LastCurrent { head_slot, head_root, base_root, .. }) =
             last.filter(|_| !self.may_report() && permit.first_missed_slot.is_some())
