@@ -174,7 +174,7 @@ fn failure_of_one_node_of_a_signer_costs_at_most_one_slot() {
     check_seeds(Family::SignerFailover, [1], "signer_kills pauses partitions signer_blocks");
 }
 
-/// Host 0 and the signer each have half of the stake. While hosts 0 and 1 are down, the signer's other host loses its
+/// The signer has at least half of the stake, and host 0 the rest. While hosts 0 and 1 are down, the signer's other host loses its
 /// peers and justifies an epoch. It either stays current, or restarts too.
 #[test]
 fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
@@ -188,8 +188,10 @@ fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
         (FixtureKind::GenesisV2, true),
         (FixtureKind::Genesis, false),
     ] {
+        // With over half of the stake, the restarted host would be its own answer.
+        let key_count = if is_restarted { 64 } else { 76 };
         let setup = SignerSetup {
-            validators: (0..64).collect(),
+            validators: (0..key_count).collect(),
             hosts: HostSet::from_iter(1..3),
             has_node_tokens: true,
             missed_slot_limits: Vec::new(),
@@ -201,12 +203,12 @@ fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
             (get_time(84), Fault::Partition(vec![(isolated, others), (others, isolated)])),
         ];
         faults.extend(is_restarted.then(|| (get_time(102), crash(2, 8))));
-        // The second restart keeps the isolated host's own wait out of the counter.
-        faults
-            .extend([(get_time(150), crash(2, 1)), (get_time(150), Fault::Partition(Vec::new()))]);
+        faults.push((get_time(150), Fault::Partition(Vec::new())));
         let scenario = Scenario {
             fixture,
-            roles: [64..128, 0..0, 0..0].map(|indices| Role::Validator(indices.collect())).into(),
+            roles: [key_count..128, 0..0, 0..0]
+                .map(|indices| Role::Validator(indices.collect()))
+                .into(),
             boot_node_count: 2,
             target_peer_count: 12,
             payload_retention: None,
@@ -220,8 +222,10 @@ fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
         };
         let report = Simulation::new(&scenario, 0).unwrap().run_to_end();
         assert_eq!(report.violation, None, "{fixture:?}, is_restarted {is_restarted}");
-        let delay = Duration::from_millis(report.counters.get_count("max_catch_up_ms"));
-        assert!(delay < SLOT_DURATION * 20, "{fixture:?}, is_restarted {is_restarted}: {delay:?}");
+        // The heal comes 40 slots after the restarts. The isolated host waits for it, and the other two must not.
+        let max_count = 2 * 20 + if is_restarted { 44 } else { 0 };
+        let count = report.counters.get_count("node_slots_without_a_head");
+        assert!(count < max_count, "{fixture:?}, is_restarted {is_restarted}: {count}");
     }
 }
 

@@ -175,6 +175,8 @@ impl Host {
                 Readiness::Waiting { reason: WaitReason::OtherRules { .. }, .. }
             )
         });
+        let is_silent = node.is_some_and(|node| node.get_snapshot().is_none());
+        world.network.counters.add("node_slots_without_a_head", is_silent.into());
         world.network.counters.add("slots_waiting_for_a_schedule", is_waiting.into());
     }
 
