@@ -7,11 +7,11 @@ use cassowary_storage::StorageError;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{
     Domain, EnvelopeError, ExecutionPayloadBid, ExecutionPayloadEnvelope, MAX_CIPHERTEXT_BYTES,
-    PayloadAttestationData, PayloadHeader, PublicKey, Root, SignedExecutionPayloadEnvelope,
-    SignedPayloadSeal, Slot, TreeHash, get_epoch, get_start_slot,
+    PayloadAttestationData, PayloadHeader, PublicKey, Root, SignatureBatch, SignatureScheme,
+    SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, TreeHash, get_epoch, get_start_slot,
 };
 
-use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, SyncMode};
+use super::{Chain, IgnoreReason, ImportOutcome, InvalidReason, MissingPayload, SyncMode};
 
 /// A payload that matches the bid of its imported block.
 #[derive(Debug)]
@@ -41,6 +41,10 @@ impl Chain {
         &mut self,
         encodings: impl IntoIterator<Item = Bytes>,
     ) -> Result<Vec<ImportOutcome>, StorageError> {
+        let encodings = Vec::from_iter(encodings);
+        if encodings.len() > 1 && self.config.signature_scheme == SignatureScheme::Bls {
+            self.verify_envelopes_ahead(&encodings);
+        }
         let (mut verified, mut outcomes) = (Vec::<VerifiedPayload>::new(), Vec::new());
         for encoding in encodings {
             let result = self.verify_payload(encoding).and_then(|payload| {
@@ -55,6 +59,24 @@ impl Chain {
         }
         self.store_payloads(&verified)?;
         Ok(outcomes)
+    }
+
+    /// Verifies the signatures of the missing payloads as one batch. It only lowers the cost of `verify_payload`, which
+    /// then finds them in the cache.
+    fn verify_envelopes_ahead(&self, encodings: &[Bytes]) {
+        let find_claim = |encoding: &Bytes| {
+            let envelope = SignedExecutionPayloadEnvelope::decode_prefix(encoding).ok()?;
+            let MissingPayload { root, slot, .. } =
+                self.get_missing_payload(envelope.message.beacon_block_root)?;
+            let (bid, signer) = self.find_bid_and_signer(root, slot).ok()?;
+            let message = envelope.check_fields(bid.payload_hash, root, &bid, &self.config).ok()?;
+            Some((signer, message, envelope.signature))
+        };
+        let mut batch = SignatureBatch::new(SignatureScheme::Bls);
+        for (signer, message, signature) in encodings.iter().filter_map(find_claim) {
+            batch.add([signer], message, &signature);
+        }
+        batch.verify();
     }
 
     /// The first half of `import_payload`. It changes nothing, and does not copy the

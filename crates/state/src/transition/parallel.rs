@@ -7,9 +7,12 @@ use rayon::prelude::*;
 
 use super::block::{apply_deferring_signatures, process_and_check_root};
 use super::proofs::verify_deposits_ahead;
-use super::verifier::{SignatureCheck, Verifier};
+use super::verifier::{DeferredSignatures, SignatureCheck, Verifier};
 use super::{AuthenticatedBlock, process_slots};
-use crate::{BeaconState, StateError};
+use crate::{BeaconState, Registry, StateError};
+
+/// The blocks whose signatures share a pairing check, unless that would leave a thread idle.
+const MAX_BATCH_BLOCK_COUNT: usize = 8;
 
 /// A block that passes `apply_block` with signatures, on the post-state of its parent.
 #[non_exhaustive]
@@ -28,23 +31,51 @@ pub fn verify_blocks(
     config: &NetworkConfig,
 ) -> Vec<VerifiedBlock> {
     let headers: Vec<_> = blocks.par_iter().map(|block| block.message.compute_header()).collect();
+    let batch_length =
+        (blocks.len() / rayon::current_num_threads()).clamp(1, MAX_BATCH_BLOCK_COUNT);
     let mut are_signed = vec![false; blocks.len()];
     let mut verified = rayon::in_place_scope(|scope| {
-        let mut results = are_signed.iter_mut();
-        apply_blocks(state, blocks.iter().zip(headers), config, scope, |state, header, block| {
+        let (mut results, mut batch) = (are_signed.chunks_mut(batch_length), Vec::new());
+        let mut spawn_batch = |batch: Vec<_>| {
+            if let Some(results) = results.next() {
+                scope.spawn(move |_| verify_batch(&batch, results, config));
+            }
+        };
+        let blocks = blocks.iter().zip(headers);
+        let verified = apply_blocks(state, blocks, config, scope, |state, header, block| {
             let (post_state, _, mut signatures) =
                 apply_deferring_signatures(state, header, block, config).ok()?;
-            let (registry, is_signed) = (post_state.registry.clone(), results.next()?);
-            scope.spawn(move |_| {
-                signatures.add_proposer_signature(&header, block.signature, config);
-                *is_signed = signatures.verify(&registry, config.signature_scheme);
-                verify_deposits_ahead(&block.message, &registry, config);
-            });
+            signatures.add_proposer_signature(&header, block.signature, config);
+            batch.push((block, signatures, post_state.registry.clone()));
+            if batch.len() == batch_length {
+                spawn_batch(std::mem::take(&mut batch));
+            }
             Some(post_state)
-        })
+        });
+        spawn_batch(batch);
+        verified
     });
     verified.truncate(are_signed.iter().take_while(|is_signed| **is_signed).count());
     verified
+}
+
+/// Sets `are_signed` for the consecutive blocks of `batch`, each with the registry of its post-state, up to the
+/// first one with an invalid signature.
+fn verify_batch(
+    batch: &[(&SignedBeaconBlock, DeferredSignatures, Arc<Registry>)],
+    are_signed: &mut [bool],
+    config: &NetworkConfig,
+) {
+    let (scheme, sets) = (config.signature_scheme, batch.iter().map(|it| &it.1));
+    let is_valid =
+        batch.last().is_some_and(|it| DeferredSignatures::verify_all(sets, &it.2, scheme));
+    for ((block, signatures, registry), is_signed) in batch.iter().zip(are_signed) {
+        if !is_valid && (batch.len() == 1 || !signatures.verify(registry, scheme)) {
+            return;
+        }
+        *is_signed = true;
+        verify_deposits_ahead(&block.message, registry, config);
+    }
 }
 
 /// Like `verify_blocks`, without the signatures.
@@ -105,6 +136,20 @@ mod tests {
 
     use super::*;
     use crate::{ChainBuilder, GenesisOptions, apply_block, complete_block};
+
+    /// One thread verifies all blocks as one batch, and four verify one block each.
+    fn verify_blocks(
+        state: &BeaconState,
+        blocks: &[Arc<SignedBeaconBlock>],
+        config: &NetworkConfig,
+    ) -> Vec<VerifiedBlock> {
+        let [batched, separate] = [1, 4].map(|thread_count| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+            pool.install(|| super::verify_blocks(state, blocks, config))
+        });
+        assert_eq!(batched.len(), separate.len());
+        batched
+    }
 
     #[test]
     fn prefix_ends_before_any_one_wrong_signature_or_state_root() {

@@ -56,8 +56,17 @@ impl DeferredSignatures {
     }
 
     pub(super) fn verify(&self, registry: &Registry, scheme: SignatureScheme) -> bool {
+        Self::verify_all([self], registry, scheme)
+    }
+
+    /// Verifies `sets` as one batch. `registry` has the keys of them all.
+    pub(super) fn verify_all<'a>(
+        sets: impl IntoIterator<Item = &'a Self>,
+        registry: &Registry,
+        scheme: SignatureScheme,
+    ) -> bool {
         let mut batch = AggregateBatch::new(scheme);
-        for (signers, message, signature) in &self.0 {
+        for (signers, message, signature) in sets.into_iter().flat_map(|set| &set.0) {
             match signers {
                 Signers::Keys(keys) => batch.add_keys(keys, *message, signature),
                 Signers::CoverableKey(key) => batch.add_keys([key], *message, signature),

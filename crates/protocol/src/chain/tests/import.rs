@@ -164,3 +164,25 @@ fn payload_header_is_valid_only_for_the_committed_payload() {
     node.import_payload(&block);
     assert_eq!(node.chain.verify_payload_header(&header), ImportOutcome::Known);
 }
+
+#[test]
+fn swapped_signatures_among_payloads_are_rejected_although_their_sum_is_valid() {
+    let signature_scheme = cassowary_types::SignatureScheme::Bls;
+    let options = cassowary_state::GenesisOptions {
+        validator_count: 64,
+        signature_scheme,
+        ..Default::default()
+    };
+    let mut builder = ChainBuilder::with_options(&options);
+    let (mut harness, blocks) = (Harness::new(&builder), builder.build_blocks(4).unwrap());
+    blocks.iter().for_each(|built| harness.import_block(built));
+    let encodings = blocks.iter().zip([0, 2, 1, 3]).map(|(built, signer_index)| {
+        let mut envelope = (*built.envelope).clone();
+        envelope.signature = blocks[signer_index].envelope.signature;
+        envelope.encode().into()
+    });
+    let outcomes = harness.chain.import_payloads(encodings).unwrap();
+    let are_invalid = outcomes.iter().map(|it| matches!(it, ImportOutcome::Invalid(_)));
+    assert_eq!(Vec::from_iter(are_invalid), [false, true, true, false]);
+    assert!([0, 3].iter().all(|index| harness.chain.has_payload(blocks[*index].root)));
+}
