@@ -7,5 +7,10 @@ The peer holds the majority's blocks back until its own clock reaches them. The 
 An attempt made a peer that knows of its lag clear `is_current` in its status, and stopped a node only beside a current peer. The node in the test then went on, and reported the head of slot 55 while the network's was of slot 105.
 That replaces a wait with an outdated answer, so it was undone. The node cannot get a newer head from that peer.
 
-It is therefore a limit. `majority_relayed_late_by_all_peers_equals_a_fast_clock` gives a node identical inputs when its clock leads by 100 slots, and when its only peer repeats the majority's messages 100 slots late.
+Under chain version 1 it is a limit. `majority_relayed_late_by_all_peers_equals_a_fast_clock` gives a node identical inputs when its clock leads by 100 slots, and when its only peer repeats the majority's messages 100 slots late.
 A peer that knows of its lag could say so, but the attempt above shows that the node could then only report an old head.
+
+**It is open under version 2.** The first form of that test claimed both versions, and an independent reader refuted it: a node with a fast clock can get a nonce signed by the majority, and a node behind a late relay cannot.
+Stopping only after such a proof was not built. The node would sign under a fast clock for longer, and in the other case it would again report an old head in place of a wait.
+
+Expected to fail: `only_peer_with_a_slow_clock_does_not_stop_a_current_node`.

@@ -413,3 +413,25 @@ fn node_whose_clock_was_set_back_since_its_marker_counts_no_gossip_from_before_i
     network.run_slots(8);
     assert!(network.hosts[2].first_snapshot.is_none());
 }
+
+/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
+mod known_issues {
+    use super::*;
+
+    /// Host 1 relays the majority's blocks 50 slots late, and host 2 sends no nonce that would show that.
+    #[test]
+    #[should_panic(expected = "the node has stopped")]
+    fn only_peer_with_a_slow_clock_does_not_stop_a_current_node() {
+        let mut network = Network::before_genesis(&[85, 0, 15]);
+        network.hosts[2].side = 1;
+        network.run_slots(2);
+        network.hosts[1].clock_offset_slots = -50;
+        network.run_slots(80);
+        assert!(network.get_node(2).get_snapshot().is_some());
+        for side in [0, 1].repeat(24) {
+            network.hosts[1].side = side;
+            network.run_steps(if side == 0 { 3 } else { 9 });
+        }
+        assert_ne!(network.get_state_name(2), "clock_mismatch", "the node has stopped");
+    }
+}

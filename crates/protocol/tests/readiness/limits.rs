@@ -213,9 +213,10 @@ fn fast_clock_of_the_majority_equals_slow_clocks_of_the_rest() {
 }
 
 /// Host 1's clock is 100 slots ahead of its only peer's. Either that is a lead, or the real majority is host 2, and
-/// the peer only repeats its messages 100 slots later.
+/// the peer only repeats its messages 100 slots later. Version 1 has no nonce that such a peer would fail to get signed.
 #[test]
 fn majority_relayed_late_by_all_peers_equals_a_fast_clock() {
+    select_version_1();
     let [relayed, fast] = [false, true].map(|is_clock_fast| {
         let mut network = Network::before_genesis(&[85, 15, 0]);
         network.hosts.iter_mut().for_each(|host| host.is_boot_clock_offset = true);

@@ -58,9 +58,8 @@ pub struct Session {
     pub assignments: HashMap<PublicKey, ValidatorIndex>,
     /// The requests in the clock's slot.
     pub request_count: usize,
-    /// What other nodes have sent to this one in the clock's slot.
-    pub tunnel_message_count: usize,
-    pub tunnel_byte_count: usize,
+    /// By identity: the messages that another node has sent to this one in the clock's slot, and their bytes.
+    pub tunnel_usage: BTreeMap<u64, (usize, usize)>,
     /// The consecutive slots at whose start the node had no answer.
     pub unanswered_slot_count: Slot,
     pub has_key_list: bool,
@@ -70,7 +69,7 @@ pub struct Session {
 
 impl Session {
     pub fn begin_slot(&mut self) {
-        (self.request_count, self.tunnel_message_count, self.tunnel_byte_count) = (0, 0, 0);
+        (self.request_count, self.tunnel_usage) = Default::default();
         self.unanswered_slot_count =
             if self.report.has_answer { 0 } else { self.unanswered_slot_count + 1 };
     }

@@ -478,9 +478,15 @@ fn signer_forwards_a_bounded_number_of_messages_and_only_for_a_node_that_gets_no
         messages.filter(|message| *message == expected).count()
     };
     let slot = SLOT + tunnels::MAX_UNANSWERED_SLOT_COUNT;
-    let counts =
-        [(slot, 0, 1), (slot + 1, 1, 2), (slot + 1, 0, 1), (slot + 1, 0, 1), (slot + 1, 1, 0)]
-            .map(|(slot, sender, receiver)| count_forwarded(slot, sender, receiver));
+    let counts = [
+        (slot, 0, 1),
+        (slot + 1, 1, 2),
+        (slot + 1, 0, 1),
+        (slot + 1, 0, 1),
+        (slot + 1, 1, 0),
+        (slot + 1, 2, 0),
+    ]
+    .map(|(slot, sender, receiver)| count_forwarded(slot, sender, receiver));
     let limit = tunnels::MAX_SLOT_MESSAGE_COUNT;
-    assert_eq!(counts, [0, 0, limit, 0, limit]);
+    assert_eq!(counts, [0, 0, limit, 0, limit / 2, limit / 2]);
 }

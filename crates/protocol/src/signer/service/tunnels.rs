@@ -3,12 +3,13 @@
 use cassowary_types::{NetworkConfig, Slot, Timestamp};
 
 use super::SignerService;
-use super::sessions::{Session, SessionId};
+use super::sessions::{Session, SessionId, count_nodes};
 use crate::signer::wire::{SignerMessage, TunnelMessage};
 
 /// A node has this many slots for its answer, which covers two nonce lifetimes. A usual restart needs no tunnel.
 pub(super) const MAX_UNANSWERED_SLOT_COUNT: Slot = 8;
-/// What one session receives in a slot. The signer drops the rest, whose requests then time out.
+/// What one session receives in a slot, in equal shares from the other nodes. The signer drops the rest, whose requests
+/// then time out.
 pub(super) const MAX_SLOT_MESSAGE_COUNT: usize = 64;
 const MAX_SLOT_BYTES: usize = 16 << 20;
 
@@ -37,16 +38,20 @@ impl SignerService {
         message: TunnelMessage,
         now: Timestamp,
     ) {
-        let sender = self.sessions.get(&sender_id);
-        let is_open =
-            sender.is_some_and(|it| self.list_tunnels(it, now).contains(&message.session_id));
-        if let Some(receiver) = self.sessions.get_mut(&message.session_id)
-            && is_open
-            && receiver.tunnel_message_count < MAX_SLOT_MESSAGE_COUNT
-            && receiver.tunnel_byte_count < MAX_SLOT_BYTES
+        let Some(receiver) = self.sessions.get(&message.session_id) else { return };
+        let sender_ids = self.list_tunnels(receiver, now);
+        if !sender_ids.contains(&sender_id) {
+            return;
+        }
+        let node_count = count_nodes(sender_ids.iter().map(|id| &self.sessions[id]));
+        let identity = self.sessions[&sender_id].identity;
+        let Some(receiver) = self.sessions.get_mut(&message.session_id) else { return };
+        let (message_count, byte_count) = receiver.tunnel_usage.entry(identity).or_default();
+        if *message_count * node_count < MAX_SLOT_MESSAGE_COUNT
+            && *byte_count * node_count < MAX_SLOT_BYTES
         {
-            receiver.tunnel_message_count += 1;
-            receiver.tunnel_byte_count += message.body.as_ref().map_or(0, Vec::len);
+            *message_count += 1;
+            *byte_count += message.body.as_ref().map_or(0, Vec::len);
             let message = TunnelMessage { session_id: sender_id, ..message };
             receiver.unsent_messages.push(SignerMessage::Tunnel(message));
         }
