@@ -105,13 +105,13 @@ impl KeyHint {
         while is_x86_feature_detected!("avx512ifma")
             && let Some(lanes) = pairs[hints.len()..].first_chunk::<LANE_COUNT>()
         {
-            let mut points = [[U384::ZERO; 2]; LANE_COUNT];
-            for (point, (key, bytes)) in points.iter_mut().zip(lanes) {
-                *point = parse_coordinates(key, bytes)?;
+            let (mut x, mut y) = ([U384::ZERO; LANE_COUNT], [U384::ZERO; LANE_COUNT]);
+            for (lane, (key, bytes)) in lanes.iter().enumerate() {
+                [x[lane], y[lane]] = parse_coordinates(key, bytes)?;
             }
             // SAFETY: the CPU has the instructions.
             #[allow(unsafe_code)]
-            let Some(converted) = (unsafe { square_root::convert_y_coordinates(points) }) else {
+            let Some(converted) = (unsafe { square_root::convert_y_coordinates([x, y]) }) else {
                 break;
             };
             hints.extend(converted.map(|y| Self(blst_fp { l: y.into_limbs() })));
@@ -298,9 +298,10 @@ mod tests {
         if is_x86_feature_detected!("avx512ifma") {
             let points = keys.iter().zip(&encoded).flat_map(|it| parse_coordinates(it.0, it.1));
             for lanes in Vec::from_iter(points).as_chunks().0 {
+                let coordinates = [0, 1].map(|axis| lanes.map(|point| point[axis]));
                 // SAFETY: the CPU has the instructions.
                 #[allow(unsafe_code)]
-                let converted = unsafe { square_root::convert_y_coordinates(*lanes) };
+                let converted = unsafe { square_root::convert_y_coordinates(coordinates) };
                 assert!(converted.is_some(), "valid points take the slower path");
             }
         }

@@ -22,65 +22,100 @@ macro_rules! unroll {
 type Elements = [__m512i; LIMB_COUNT];
 
 struct Constants {
-    /// The negated inverse of the modulus, modulo a limb.
-    inverse: u64,
+    field: Field,
+    one: Elements,
     /// Converts a number to Montgomery form.
-    radix_squared: U384,
+    radix_squared: Elements,
     /// The curve's constant in that form.
-    four: U384,
+    four: Elements,
     /// The curve's constant divided by the radix.
-    reduced_four: U384,
+    reduced_four: Elements,
     /// Converts a number to the Montgomery form of `blst`.
-    blst_factor: U384,
+    blst_factor: Elements,
 }
 
 static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
+    const RADIX_BITS: usize = LIMB_COUNT * LIMB_BITS;
+    let broadcast = |number: U384| -> Elements {
+        let get_limb = |index: usize| (number >> (index * LIMB_BITS)).as_limbs()[0] & LIMB_MASK;
+        std::array::from_fn(|index| bytemuck::cast([get_limb(index); LANE_COUNT]))
+    };
     let compute_power = |exponent: usize| U384::from(2).pow_mod(U384::from(exponent), MODULUS);
     let inverse = MODULUS.inv_ring().expect("the modulus is odd").wrapping_neg();
+    let reduced_four = compute_power(RADIX_BITS - 2).inv_mod(MODULUS);
     Constants {
-        inverse: inverse.as_limbs()[0] & LIMB_MASK,
-        radix_squared: compute_power(2 * LIMB_COUNT * LIMB_BITS),
-        four: compute_power(LIMB_COUNT * LIMB_BITS + 2),
-        reduced_four: compute_power(LIMB_COUNT * LIMB_BITS - 2)
-            .inv_mod(MODULUS)
-            .expect("the modulus is prime"),
-        blst_factor: compute_power(LIMB_COUNT * LIMB_BITS + U384::BITS),
+        field: Field(broadcast(MODULUS), broadcast(inverse)[0]),
+        one: broadcast(U384::ONE),
+        radix_squared: broadcast(compute_power(2 * RADIX_BITS)),
+        four: broadcast(compute_power(RADIX_BITS + 2)),
+        reduced_four: broadcast(reduced_four.expect("the modulus is prime")),
+        blst_factor: broadcast(compute_power(RADIX_BITS + U384::BITS)),
     }
 });
 
-fn split_numbers(numbers: [U384; LANE_COUNT]) -> Elements {
-    let split_limb =
-        |index: usize| numbers.map(|it| (it >> (index * LIMB_BITS)).as_limbs()[0] & LIMB_MASK);
-    std::array::from_fn(|index| bytemuck::cast(split_limb(index)))
+/// Returns the 64 bits from `start` on of each lane's number, whose `digits` have `digit_bits` each.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn extract_bits(digits: &[__m512i], digit_bits: usize, start: usize) -> __m512i {
+    let mut bits = _mm512_setzero_si512();
+    for (index, digit) in digits.iter().enumerate().skip(start / digit_bits).take(3) {
+        // A shift by 64 bits or more gives zero.
+        let shift = _mm512_set1_epi64((index * digit_bits).abs_diff(start) as i64);
+        let shifted = match index * digit_bits < start {
+            true => _mm512_srlv_epi64(*digit, shift),
+            false => _mm512_sllv_epi64(*digit, shift),
+        };
+        bits = _mm512_or_si512(bits, shifted);
+    }
+    bits
 }
 
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-fn broadcast(number: U384) -> Elements {
-    let split_limb = |index: usize| (number >> (index * LIMB_BITS)).as_limbs()[0] & LIMB_MASK;
-    std::array::from_fn(|index| _mm512_set1_epi64(split_limb(index) as i64))
+fn split_numbers(numbers: [U384; LANE_COUNT]) -> Elements {
+    let mut words = [[0; LANE_COUNT]; U384::LIMBS];
+    for (lane, number) in numbers.iter().enumerate() {
+        words.iter_mut().zip(number.as_limbs()).for_each(|(lanes, word)| lanes[lane] = *word);
+    }
+    let words: [__m512i; U384::LIMBS] = bytemuck::cast(words);
+    let mut elements = [_mm512_set1_epi64(LIMB_MASK as i64); LIMB_COUNT];
+    unroll!(index in [0 1 2 3 4 5 6 7] {
+        elements[index] = _mm512_and_si512(elements[index], extract_bits(&words, 64, index * LIMB_BITS));
+    });
+    elements
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn join_limbs(elements: Elements) -> [U384; LANE_COUNT] {
+    let mut words = [[0; LANE_COUNT]; U384::LIMBS];
+    unroll!(index in [0 1 2 3 4 5] { words[index] = bytemuck::cast(extract_bits(&elements, LIMB_BITS, index * 64)); });
+    let mut numbers = [[0; U384::LIMBS]; LANE_COUNT];
+    for (index, lanes) in words.iter().enumerate() {
+        numbers.iter_mut().zip(lanes).for_each(|(number, word)| number[index] = *word);
+    }
+    numbers.map(U384::from_limbs)
 }
 
 #[inline]
 #[target_feature(enable = "avx512ifma")]
 fn add_elements(left: &Elements, right: &Elements) -> Elements {
-    propagate_carries(std::array::from_fn(|index| _mm512_add_epi64(left[index], right[index])))
+    let mut sum = *left;
+    for (limb, term) in sum.iter_mut().zip(right) {
+        *limb = _mm512_add_epi64(*limb, *term);
+    }
+    propagate_carries(sum)
 }
 
 /// Returns a bit for each lane.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
 fn compare_elements(left: &Elements, right: &Elements) -> u8 {
-    left.iter()
-        .zip(right)
-        .fold(u8::MAX, |mask, it| _mm512_mask_cmpeq_epi64_mask(mask, *it.0, *it.1))
-}
-
-fn join_limbs(elements: Elements) -> [U384; LANE_COUNT] {
-    let limbs: [[u64; LANE_COUNT]; LIMB_COUNT] = bytemuck::cast(elements);
-    std::array::from_fn(|lane| {
-        limbs.iter().rev().fold(U384::ZERO, |sum, it| (sum << LIMB_BITS) | U384::from(it[lane]))
-    })
+    let mut mask = u8::MAX;
+    for (left, right) in left.iter().zip(right) {
+        mask = _mm512_mask_cmpeq_epi64_mask(mask, *left, *right);
+    }
+    mask
 }
 
 #[inline]
@@ -95,16 +130,10 @@ fn propagate_carries(mut elements: Elements) -> Elements {
     elements
 }
 
-/// The modulus and `Constants::inverse` in each lane.
+/// The modulus, and its negated inverse modulo a limb, in each lane.
 struct Field(Elements, __m512i);
 
 impl Field {
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    fn new() -> Self {
-        Self(broadcast(MODULUS), _mm512_set1_epi64(CONSTANTS.inverse as i64))
-    }
-
     /// Adds `factor` times `elements` to the limbs of `sum` from `offset` on.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
@@ -164,28 +193,30 @@ impl Field {
 /// Returns for each x one of the two y of the curve y² = x³ + 4, or any number if it has none.
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn compute_y_coordinates(x_coordinates: [U384; LANE_COUNT]) -> [U384; LANE_COUNT] {
-    let field = Field::new();
-    let x = field.multiply(&split_numbers(x_coordinates), &broadcast(CONSTANTS.radix_squared));
+    let field = &CONSTANTS.field;
+    let x = field.multiply(&split_numbers(x_coordinates), &CONSTANTS.radix_squared);
     let x_cubed = field.multiply(&field.multiply(&x, &x), &x);
-    let y_squared = add_elements(&x_cubed, &broadcast(CONSTANTS.four));
+    let y_squared = add_elements(&x_cubed, &CONSTANTS.four);
     // The modulus is 3 modulo 4.
     let y = field.exponentiate(&y_squared, (MODULUS >> 2) + U384::ONE);
-    join_limbs(field.multiply(&y, &broadcast(U384::ONE)))
+    join_limbs(field.multiply(&y, &CONSTANTS.one))
 }
 
 /// Returns each y in the Montgomery form of `blst`, only if all points are on the curve. The coordinates are
 /// below the modulus. It also refuses about one valid point in 2^34, for which a product exceeds the modulus.
 #[target_feature(enable = "avx512ifma")]
-pub(super) fn convert_y_coordinates(points: [[U384; 2]; LANE_COUNT]) -> Option<[U384; LANE_COUNT]> {
-    let field = Field::new();
-    let [x, y] = [0, 1].map(|axis| split_numbers(points.map(|point| point[axis])));
+pub(super) fn convert_y_coordinates(
+    [x_coordinates, y_coordinates]: [[U384; LANE_COUNT]; 2],
+) -> Option<[U384; LANE_COUNT]> {
+    let field = &CONSTANTS.field;
+    let (x, y) = (split_numbers(x_coordinates), split_numbers(y_coordinates));
     // Both sides of the equation are divided by the radix.
-    let converted_x = field.multiply(&x, &broadcast(CONSTANTS.radix_squared));
+    let converted_x = field.multiply(&x, &CONSTANTS.radix_squared);
     let x_cubed = field.multiply(&field.multiply(&x, &x), &converted_x);
     let left = field.multiply(&y, &y);
-    let right = add_elements(&x_cubed, &broadcast(CONSTANTS.reduced_four));
+    let right = add_elements(&x_cubed, &CONSTANTS.reduced_four);
     let valid_lanes =
         compare_elements(&left, &right) | compare_elements(&add_elements(&left, &field.0), &right);
-    let converted = join_limbs(field.multiply(&y, &broadcast(CONSTANTS.blst_factor)));
+    let converted = join_limbs(field.multiply(&y, &CONSTANTS.blst_factor));
     (valid_lanes == u8::MAX && converted.iter().all(|y| *y < MODULUS)).then_some(converted)
 }
