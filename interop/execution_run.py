@@ -322,6 +322,11 @@ def check_followers(directory: Path, load: Load) -> None:
             report(f"killing {target[0].log_path.stem} after {counts[-1:]} transactions")
             restart_process(*target)
         assert wallet.handle.returncode == 0, wallet.log_path.read_text()[-2000:]
+        for min_block_bytes in (0, LARGE_BLOCK_BYTES):
+            if added_ms := measure_added_ms(run, majority, min_block_bytes):
+                median, p99 = statistics.median(added_ms), added_ms[len(added_ms) * 99 // 100]
+                blocks = f"{len(added_ms)} blocks of at least {min_block_bytes} bytes"
+                report(f"the connector added {median:.1f} ms, p99 {p99:.1f} ms, to {blocks}")
         peer_address = entries[1]["argv"][entries[1]["argv"].index("--listen") + 1]
         late_node, late_process = run.start_late_node(node, peer_address)
         followers = [minority, majority, run.start_follower(late_client, late_node)]
@@ -333,7 +338,7 @@ def check_followers(directory: Path, load: Load) -> None:
         reads = re.findall(r"^cassowary_history_reads_total(.*)", metrics, re.MULTILINE)
         assert reads
         for index, process in enumerate((late.connector, late.client_process, late_process)):
-            late.client.wait_for_number(1 + index * number // 4)
+            late.client.wait_for_number(min(number, 1 + 10 * index))
             report(f"killing {process.log_path.stem} at block {late.client.get_number()}")
             process.kill()
             process.start()
@@ -355,11 +360,6 @@ def check_followers(directory: Path, load: Load) -> None:
         orphan_count = count_orphaned_heads(minority) + count_orphaned_heads(majority)
         assert orphan_count > 0
         report(f"all agree up to block {number}; {orphan_count} orphaned; old reads {reads}")
-        for min_block_bytes in (0, LARGE_BLOCK_BYTES):
-            if added_ms := measure_added_ms(run, majority, min_block_bytes):
-                median, p99 = statistics.median(added_ms), added_ms[len(added_ms) * 99 // 100]
-                blocks = f"{len(added_ms)} blocks of at least {min_block_bytes} bytes"
-                report(f"the connector added {median:.1f} ms, p99 {p99:.1f} ms, to {blocks}")
     report_path = run.network_path.with_name("report.json")
     assert json.loads(report_path.read_text())["violations"] == []
 
