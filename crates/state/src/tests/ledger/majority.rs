@@ -2,13 +2,6 @@
 
 use super::*;
 
-/// Returns the chain with `edit` applied to the state of its head.
-fn edit_state(builder: &ChainBuilder, edit: impl FnOnce(&mut BeaconState)) -> ChainBuilder {
-    let mut state = (**builder.get_state()).clone();
-    edit(&mut state);
-    builder.fork_at(state.into())
-}
-
 /// Returns whether finality resumes within 80 epochs in which only the first `voter_count` validators vote.
 fn resumes_finality(mut builder: ChainBuilder, voter_count: usize) -> bool {
     let build_epoch =

@@ -1,5 +1,6 @@
 //! Chain version 2.
 
+mod balances;
 mod churn;
 mod codec;
 mod majority;
@@ -33,6 +34,13 @@ fn build_block(builder: &mut ChainBuilder, options: BlockOptions) -> BuiltBlock 
     let supply = built.state.compute_supply();
     assert!(supply.is_none_or(|it| it.is_conserved()), "slot {}: {supply:?}", built.header.slot);
     built
+}
+
+/// Returns the chain with `edit` applied to the state of its head.
+fn edit_state(builder: &ChainBuilder, edit: impl FnOnce(&mut BeaconState)) -> ChainBuilder {
+    let mut state = (**builder.get_state()).clone();
+    edit(&mut state);
+    builder.fork_at(state.into())
 }
 
 fn include_operations(builder: &mut ChainBuilder, operations: Vec<SignedOperation>) {
