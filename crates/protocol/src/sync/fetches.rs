@@ -237,7 +237,13 @@ impl Fetches {
                 } else {
                     requester.draw_jitter(item_count / 2)
                 };
-                let item_count = (item_count - jitter).max(min_count);
+                // A saturated host answers late whatever the size, and the blocks of a short response are too few
+                // for a cover. Only the first one is short, so that its import proves a peer without a job.
+                let is_surveyed = class == FetchClass::HeadBlocks
+                    && *shared_target_bytes > 0
+                    && self.survey.is_compressing(offer.peer);
+                let item_count =
+                    if is_surveyed { max_count } else { (item_count - jitter).max(min_count) };
                 // Shards may be arriving, and each further sender would take more of the downlink from them. So
                 // one peer sends a payload until a piece of it has arrived.
                 let others = offer.reserved.iter().filter(|fetch| fetch.peer != offer.peer);

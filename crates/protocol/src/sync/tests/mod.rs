@@ -5,7 +5,7 @@ mod network;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
 use cassowary_types::Root;
 
-use self::network::{Behaviour, Host, Network, get_peer};
+use self::network::{Behaviour, Host, Network, STEP, get_peer};
 use super::limits::*;
 use super::*;
 
@@ -142,6 +142,16 @@ fn peers_without_history_cost_a_distant_node_one_round_trip_together() {
         network.run_until_synced()
     });
     assert!(seconds < baseline_seconds + 0.5, "{seconds} s, baseline {baseline_seconds} s");
+}
+
+#[test]
+fn late_responses_do_not_shrink_the_requests_of_a_distant_node() {
+    let blocks = create_builder().build_blocks(2048).unwrap();
+    let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+    network.add_peers(1, Behaviour::Overloaded);
+    // Requests for 32 blocks would take 190 s.
+    (0..Duration::from_secs(60).div_duration_f64(STEP) as usize).for_each(|_| network.run_step());
+    assert!(network.client.importer.chain.has_block(blocks[2047].root));
 }
 
 #[test]
