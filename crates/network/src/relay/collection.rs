@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cassowary_types::constants::PTC_SIZE;
-use cassowary_types::p2p::Topic;
+use cassowary_types::p2p::{Topic, Verdict};
 use cassowary_types::{
     Decode, Encode, PayloadAttestation, PayloadAttestationData, PositionSet, Root, Signature,
     SignatureScheme, Slot, SyncVote, Timestamp,
@@ -46,6 +46,9 @@ const PARENT_BACKOFF_SLOTS: [u32; 2] = [2, 128];
 /// would otherwise send ever more of them.
 const ROUTE_FRAMES_PER_SLOT: u32 = 12;
 const ROUTE_BURST_SLOTS: u32 = 3;
+/// The collectors whose least delay a node remembers after it has lost them, and for how many slots.
+const MAX_LOST_COLLECTOR_COUNT: usize = 8;
+const LOST_COLLECTOR_SLOTS: u32 = 4;
 
 /// The way to a collector.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -180,8 +183,14 @@ pub(super) struct Collection {
     pub route: CollectorRoute,
     /// The next hop of `route`. Without one, this node is a collector.
     pub parent: Option<PeerIndex>,
+    /// By priority, the least delay of each recent `route`, and the time until which that counts.
+    earlier_routes: BTreeMap<u64, (u16, Timestamp)>,
+    /// When the validator last accepted a PTC vote or sync vote of a peer.
+    accepted_at: Option<Timestamp>,
+    /// The validator has ignored all such votes for a slot, as while the node syncs. It would drop contributions.
+    is_behind: bool,
     next_route_frame_at: Timestamp,
-    /// Whether `admit_route_frame` has refused a frame since the last heartbeat.
+    /// Whether `admit_route` has refused a frame since the last heartbeat.
     pub has_unsent_route: bool,
     rounds: BTreeMap<Subject, Round>,
     /// No contribution is due before it.
@@ -195,6 +204,9 @@ impl Collection {
             priority,
             route,
             parent: None,
+            earlier_routes: BTreeMap::new(),
+            accepted_at: None,
+            is_behind: false,
             next_route_frame_at: Timestamp::ZERO,
             has_unsent_route: false,
             rounds: BTreeMap::new(),
@@ -202,15 +214,37 @@ impl Collection {
         }
     }
 
-    /// Charges one frame to `ROUTE_FRAMES_PER_SLOT`, and returns whether it may be sent.
-    pub fn admit_route_frame(&mut self, slot_duration: Duration, now: Timestamp) -> bool {
-        let is_admitted = self.next_route_frame_at < now + slot_duration * ROUTE_BURST_SLOTS;
-        if is_admitted {
+    /// Returns the route that peers may use.
+    pub fn get_offered_route(&self) -> CollectorRoute {
+        if self.is_behind { CollectorRoute::default() } else { self.route }
+    }
+
+    /// Returns whether a peer's `route` cannot lead through this node: it is shorter than this node's has been.
+    fn is_loop_free(&self, route: CollectorRoute) -> bool {
+        self.earlier_routes
+            .get(&route.priority)
+            .is_none_or(|(delay_ms, _)| route.delay_ms < *delay_ms)
+    }
+
+    /// Returns the route to send to a peer that has `sent` and should get `current`, and charges a change to
+    /// `ROUTE_FRAMES_PER_SLOT`. Without budget, the route to a lost collector is still withdrawn, on credit.
+    pub fn admit_route(
+        &mut self,
+        [sent, current]: [CollectorRoute; 2],
+        slot_duration: Duration,
+        now: Timestamp,
+    ) -> CollectorRoute {
+        let route = match self.next_route_frame_at < now + slot_duration * ROUTE_BURST_SLOTS {
+            true => current,
+            false if current.priority < sent.priority => CollectorRoute::default(),
+            false => sent,
+        };
+        if route != sent {
             self.next_route_frame_at =
                 self.next_route_frame_at.max(now) + slot_duration / ROUTE_FRAMES_PER_SLOT;
         }
-        self.has_unsent_route |= !is_admitted;
-        is_admitted
+        self.has_unsent_route |= route != current;
+        route
     }
 
     /// Returns `None` if the limits leave no space for a vote on `subject`.
@@ -254,15 +288,37 @@ impl Peer {
 }
 
 impl Relay {
-    /// A cycle ends when its delay has grown beyond `MAX_ROUTE_DELAY_MS`.
+    /// Records the validator's `verdict` on a PTC vote or sync vote.
+    pub(super) fn record_vote_verdict(&mut self, verdict: Verdict, now: Timestamp) {
+        let Collection { accepted_at, is_behind, .. } = &mut self.collection;
+        *accepted_at = (verdict == Verdict::Accept).then_some(now).or(*accepted_at);
+        let was_behind = *is_behind;
+        *is_behind = accepted_at.is_none_or(|time| time + self.config.slot_duration < now);
+        self.is_selection_due |= *is_behind != was_behind;
+    }
+
+    /// Without `is_loop_free`, the route to a dead collector would circulate until its delay is too long.
     pub(super) fn select_collector(&mut self, now: Timestamp) {
+        self.collection.earlier_routes.retain(|_, (_, expires_at)| now < *expires_at);
         let own_route = CollectorRoute { priority: self.collection.priority, delay_ms: 0 };
         let peers = self.peers.iter().filter(|(_, peer)| peer.parent_backoff.is_due(now));
         (self.collection.route, self.collection.parent) = peers
+            .filter(|(_, peer)| self.collection.is_loop_free(peer.collector))
             .filter_map(|(index, peer)| Some((peer.extend_route(peer.collector)?, Some(*index))))
             .filter(|(route, _)| route.priority > own_route.priority)
             .max_by_key(|(route, _)| route.get_order())
             .unwrap_or((own_route, None));
+        let Collection { route, earlier_routes, .. } = &mut self.collection;
+        let delay_ms = earlier_routes
+            .get(&route.priority)
+            .map_or(route.delay_ms, |it| it.0.min(route.delay_ms));
+        earlier_routes.insert(
+            route.priority,
+            (delay_ms, now + self.config.slot_duration * LOST_COLLECTOR_SLOTS),
+        );
+        if earlier_routes.len() > MAX_LOST_COLLECTOR_COUNT {
+            earlier_routes.pop_first();
+        }
     }
 
     /// See `LARGE_VOTE_SEAT_COUNT`.

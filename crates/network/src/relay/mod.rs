@@ -355,6 +355,9 @@ impl Relay {
     ) -> Option<(PeerId, Topic)> {
         let (peer, topic, candidate) = self.unvalidated.remove_message(id)?;
         let class = candidate.class;
+        if matches!(topic, Topic::PtcVote | Topic::SyncVote) {
+            self.record_vote_verdict(verdict, now);
+        }
         match (verdict, SeatVote::decode(topic, &candidate.body), candidate.contributor) {
             // A payload's shards have been forwarded already.
             _ if is_payload(topic) => {}

@@ -321,15 +321,16 @@ impl Relay {
         for (index, peer) in &mut self.peers {
             let subscribed = self.subscribed & !peer.muting.get_topics(now);
             let pushed = provided.get(index).copied().unwrap_or(0);
-            let collector = peer
-                .select_offered_route(peer.notified.unwrap_or_default().1, self.collection.route);
-            if peer.provided != pushed
-                || peer.notified.is_none_or(|(topics, route)| {
-                    topics != subscribed
-                        || (route != collector
-                            && self.collection.admit_route_frame(slot_duration, now))
-                })
-            {
+            let (sent_topics, sent_route) = peer.notified.unzip();
+            let has_new_topics = peer.provided != pushed || sent_topics != Some(subscribed);
+            let sent_route = sent_route.unwrap_or_default();
+            let mut collector =
+                peer.select_offered_route(sent_route, self.collection.get_offered_route());
+            if !has_new_topics {
+                collector =
+                    self.collection.admit_route([sent_route, collector], slot_duration, now);
+            }
+            if has_new_topics || collector != sent_route {
                 (peer.provided, peer.notified) = (pushed, Some((subscribed, collector)));
                 peer.reviewed &= pushed;
                 peer.sent_sequence += 1;

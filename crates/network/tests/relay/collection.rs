@@ -189,6 +189,46 @@ fn lost_route_is_withdrawn_from_a_peer_that_has_a_better_one() {
         && matches!(frame, Frame::Interest { collector, .. } if collector.priority < u64::MAX)));
 }
 
+/// Returns the priority of the last route that the second peer gets within a second.
+fn find_offered_priority(fixture: &mut Fixture) -> Option<u64> {
+    fixture.advance_time().0.into_iter().rev().find_map(|(peer, frame)| match frame {
+        Frame::Interest { collector, .. } if peer == PEERS[1] => Some(collector.priority),
+        _ => None,
+    })
+}
+
+#[test]
+fn route_that_can_lead_through_the_node_does_not_replace_a_lost_one() {
+    // The node's own route has 11 ms.
+    for (delay_ms, keeps_collector) in [(10, true), (22, false)] {
+        let mut fixture = Fixture::with_parent();
+        let collector = CollectorRoute { priority: u64::MAX, delay_ms };
+        let interest = Frame::Interest { sequence: 3, subscribed: u128::MAX, pushed: 0, collector };
+        fixture.send_frame(PEERS[1], interest);
+        fixture.relay.remove_peer(PEERS[0]);
+        fixture.advance_time();
+        fixture.relay.publish_message(Topic::PtcVote, create_vote(0..2), fixture.now);
+        let votes = fixture.collect_votes(Verdict::Accept, PEERS[1]);
+        assert_eq!(votes.contains(&create_contribution(0..2)), keeps_collector);
+    }
+}
+
+#[test]
+fn node_offers_no_route_while_it_ignores_every_vote() {
+    let (mut fixture, collector) = (Fixture::with_parent(), CollectorRoute::default());
+    let interest = Frame::Interest { sequence: 3, subscribed: u128::MAX, pushed: 0, collector };
+    fixture.send_frame(PEERS[1], interest);
+    assert_eq!(find_offered_priority(&mut fixture), Some(u64::MAX));
+    let cases =
+        [(Verdict::Ignore, Some(0)), (Verdict::Accept, Some(u64::MAX)), (Verdict::Ignore, None)];
+    for (seat, (verdict, expected)) in cases.into_iter().enumerate() {
+        fixture.send_frame(PEERS[0], create_flood(seat..seat + 1));
+        let id = fixture.run_timers().1[0].0;
+        fixture.relay.apply_verdict(id, verdict, fixture.now);
+        assert_eq!(find_offered_priority(&mut fixture), expected);
+    }
+}
+
 #[test]
 fn ignored_aggregate_of_forwarded_contributions_is_flooded_only_with_the_right_signature() {
     for is_forged in [false, true] {
