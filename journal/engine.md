@@ -28,15 +28,22 @@ and extreme gas and fee fields, all got `INVALID` from both ethrex 24 and Ethere
 - EthereumJS answers `SYNCING` to any block of over 200 transactions. Commit 3c91cd01 named such a block as the head to have it executed, which worked with `--sync full`, after the seeded model had found a livelock in it.
   A tester then saw an invalid block as `latest` ([F531](bugs/F531-unjudged-head.md)), so it is gone.
 - Wrong guess: a reorganization need not show an older head in between. Judging beside the head gave a false `INVALID` ([F530](bugs/F530-judged-beside-the-head.md)). The model had accepted any known parent, so 5,000 seeds missed it.
-- A pruning client cannot judge an old invalid payload after the state directory is lost. Skipping by the client's finalized chain would solve that, but would store a wrong skip if that client's database
-  is of another fork. It stalls, and says what to do.
+- A pruning client cannot judge an old invalid payload after the state directory is lost. Skipping by the client's finalized chain would store a wrong skip if that client's database
+  is of another fork, so the node first has to prove that it is not ([F535](bugs/F535-lost-state-beside-pruning-client.md)).
 - Killed during an update, EthereumJS listed a block without its state, and answered `SYNCING` to it for good. A refused update now ends the next search below that block. 7 of 122 random kills then hit this case, and all recovered.
 - EthereumJS adds fields to `engine_getPayloadV4`, which alloy's decoder refuses.
 - Wrong guess: EthereumJS could build the long run. It takes 46 ms for each transaction, inside the call that starts a build, so a pool of 150 missed every slot. ethrex builds instead.
 - Of 20 planted bugs, 16 failed a test at first. The other four, all about a node or a client on another fork, got tests.
 
+## Branches, blobs and forks
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| Which branch gets a bid | Both; the node's head; the one that the next proposer extends | The last two. Both moved `latest` back and forth ([F536](bugs/F536-building-moves-the-head.md)). I first built only on the node's head, and the test with real clients found no reorganization: without a PTC majority that head is empty while the proposer extends the payload, so the minority built nothing. |
+| A blob transaction in the pool | Accept it without its blob; take the client's first, empty block; a genesis without blobs | The genesis. The first would tell contracts that data is available, and the second depends on the client. `target` must be 1: with 0, Osaka's formula divides by `max`. |
+| Recognizing Osaka | Retry after -38005; call an opcode of Osaka; `eth_config` | The last. A retry does not keep a follower with another fork out, and a call needs a state, which a killed client can lack. |
+
 ## Time
 
 For blocks of 2.7 MB the connector first added 33 ms. In its profile, page faults and unmapping took about half, Keccak 13%, SHA-256 8% and JSON 6%: the node's allocator settings return each large buffer to the kernel.
 Keeping the buffers changed the medians of three alternating pairs from 37, 43 and 74 ms to 19, 37 and 35 ms, in a dev build on a loaded host. Both hashes need about 3 ms a MB, and the rest is the node's read and the copies.
-Fetching and checking a payload when the node stores it, before its head is full, would hide most of that on a real network. It is not built.

@@ -39,4 +39,17 @@ the flags, raced with the background threads. A start now computes the missing c
 | Fetch the hints from peers | Not built: 30 MB more, or 2.5 s of a home link, which is the joiner's bottleneck at that point |
 | **Eight square roots at once with AVX-512 IFMA** | 2.6 CPU seconds for about 630,000 keys, or 4.1 µs each against 15.6. Other CPUs keep `blst` |
 
-That is hand-written field arithmetic, but each result passes the same check as a hint from a file, and the keys are public. A bug in it could lose a hint, which is then computed at its use.
+That is hand-written field arithmetic, but each result passes `blst`'s check of the curve's equation, and the keys are public. A bug in it could lose a hint, which is then computed at its use.
+
+## Checking eight hints at once
+
+With a million validators, loading the hints took 390 ms of a restart, of which the five scalar multiplications of each check took 265.
+
+| Option | Result |
+| --- | --- |
+| A checksum, and y in Montgomery form | Not built. The file beside the genesis is not trusted, so each node would need its own copy of 48 MB |
+| The equation in eight IFMA lanes, with `U384` shifts between the limb sizes | No gain that three runs could show. The shifts cost several times as much as the multiplications |
+| **The same, with the limbs converted in vectors** | 190 ms, in a dev build: 127 for the check, 39 for storing the hints, mostly in page faults, and 16 for reading them |
+
+A loaded hint now does depend on hand-written arithmetic. It accepts only integers that are equal, after at most one addition of the modulus, and leaves every other case to `blst`.
+The tests compare its results with `blst`'s for 400 keys, and flip each bit of a key and of a hint.

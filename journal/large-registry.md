@@ -13,7 +13,7 @@ replayed 256 blocks to regenerate 12 of them. The cache now leaves its oldest st
 | --- | --- |
 | **Compressed chunks** of balances, stakes, owners and activation and exit epochs | All cached states together then take 38 MiB; one plain column takes 15. A word is still read directly. An epoch pays 6 ms to compress the balances and 2.3 ms to expand them |
 | Compress only after the last epoch of a skip | No gain, since `update_chunk` compresses what it changes. A leaking period takes 2 s at 300,000 validators, against 0.6 uncompressed |
-| Compression in a single pass | No faster. AVX-512 was not tried |
+| Compression in a single pass | No faster. [AVX-512 and one pass over the balances](epoch-transition.md) later removed the cost |
 | **States and snapshots are read and written as streams** | No buffer of a whole state |
 | **Vote weights of 16 bits; a key index of 3.4 bytes a key** | Fork choice takes 20 MiB at two million, and the index 7 |
 | **Finality frees old shufflings and balance lists, and trims the heap** | The trim alone returns 10 MiB |
@@ -32,6 +32,18 @@ Single runs of the development profile on a busy machine, with 6 nodes and slots
 
 The last row misses the target of 256. Keys take 93 MiB of it, their hints 46, states 38, fork choice 20, shufflings 12 to 16 and the key index 7, which sum to about 220.
 Block to head took 4.5 ms at the median and 38 at the p99 there.
+
+A later run of 44 slots with 4 nodes gave 255 MiB, and 289 at the peak. `heaptrack` of that follower's restart divides the heap's peak of 241 MiB:
+
+| Part | MiB |
+| --- | --- |
+| Keys; hints; their index | 95; 46; 7 |
+| Cached states: compressed columns; plain ones | 20; 25 |
+| Shufflings | 19 |
+| Fork choice: latest votes; weights | 16; 4 |
+
+Only the 46 MiB of exited keys are a large part that no slot reads. They stay in memory: a slashing or a repeated deposit in a block needs such a key, so the state transition would have to read a file,
+check it, and fail without calling the block invalid. Chunks that all states share would also have to be replaced as their validators exit.
 
 ## Many keys, and restarts
 
