@@ -70,3 +70,32 @@ results become attestations, by shifting words. The two changes were measured on
 A block merges about 1,000 aggregates and seat votes. At one or two cache misses of 100 ns each, the floor is 0.1 to 0.2 ms.
 Under BLS, adding their signatures costs 32 to 42 µs each, which would dominate on a large network. Merging them before the
 slot starts was not built: a merged aggregate overlaps more of the late ones.
+
+## Turns at 10,000 nodes
+
+A follower among 10,000 processes verified about 400 aggregates a slot. The guess was that late voters publish before the aggregator's next turn. By calculation that explains about 175. The larger cause showed when `simulate-network` began to time aggregates:
+they wait for a batch at each hop, and took 1.4 s to a node of 1,000, and 2.2 s at the p99. The backup waited 1 s and the voters 2 s, so most backups and many voters published sums of their own.
+
+| Wait at each hop, 1,000 virtual nodes | Delay, p50; p99 in ms | Batches a slot |
+| --- | --- | --- |
+| 300 ms | 1,448; 2,240 | 11.1 |
+| **150 ms** | 925; 1,517 | 11.3 |
+| 100 ms | 855; 1,442 | 12.2 |
+
+A shorter wait gains little, since a node reads such packets only when it next wakes. The counts below are calculated for 64 subnets of 73 nodes, of which 5% are late by 1 to 12 s.
+
+| Schedule | Aggregates a slot |
+| --- | --- |
+| Later turns for the backup and the voter | 245 to 260 |
+| The voter waits until after the next block if the primary is alive | 170, and late votes miss that block |
+| Regional collectors merge the aggregates | About 20. Not built: one vote in two regions' sums keeps a block from merging them |
+| Every vote is sent twice | 80. Not built: it would only hide the test network's delays |
+| **Later turns, and the voter first repeats an uncovered vote on its subnet** | 140 |
+
+A repeated vote goes to three further peers, which helps where a subnet's providers have lost it. `devnet` draws a delay for each publication, so there the repetition usually overtakes the late original, as the voter's own aggregate did before.
+A vote that is signed late gains nothing from it.
+
+The primary's turns are at 4 and 8 twelfths of every slot. A turn every 3.75 twelfths cost a fourth aggregate for each subnet in `late_votes_cost_at_most_three_aggregates_per_subnet`. The price is that a vote which arrives after 8 twelfths,
+where 10 sufficed, misses the next block, and so does one after 4 twelfths whose aggregators are both dead.
+
+One sampled follower among 850 processes then received 90 aggregates in 17 batches. The changes were not measured apart on processes.

@@ -75,3 +75,47 @@ The slowest node of the last row took 1,976 ms, which fits an announcement: prob
 - A sync vote that timed out waited in the 600 ms batch, so every node below it timed out too and blamed an honest parent.
 - To save packets, a node first sent no route to a peer that had a better one. Two nodes could then keep each other's outdated route. With
   liars a node verified 44 votes; with worse routes always sent, 17.
+
+## Large votes
+
+At 10,000 processes the full head waited 247 ms for the PTC, and up to 4.4 s in the slots after an overload. The second had a plain cause: the timeout extension, which stays high for seconds, also stretched the collector's window and each hop's batch.
+
+A vote that adds 32 seats before the majority is now *large*. At most nine fit in a slot, so they need no limit of their own. Rows are four slots of 1,000 nodes, forked from one warm-up, with full heads in ms; the bound is 96; 129.
+
+| Change | p50; p99 | Datagrams a slot |
+| --- | --- | --- |
+| Before | 198; 245 | 381 |
+| It waits for no batch, and its publisher sends it to all peers | 192; 242 | 381 |
+| Also: it skips the collector and the timeout extension | 178; 242 | 386 |
+| **Also: the first node in each region sends it to 8 more peers** | 178; 237 | 387 |
+| That, with a window of 20 ms | 177; 235 | 399 |
+| That, with routes of up to 36 ms | 172; 238 | 388 |
+| That, with collectors in data centres | 180; 224 | 424 |
+
+From the third row on, the build also has shorter waits for aggregates and a warm-up of its own. The last three were not kept: each is within what another draw of the collectors changes.
+[Behind a full queue](shared-queues.md), the wait from stored to full at the median fell from 685 to 342 ms.
+
+**On 850 processes the wait did not fall:** 252 ms. It follows the hosts' stolen time, from 180 ms in a slot with 2% to 345 with 10%. On virtual time, checks that take 8 times as long give 200 to 220 ms, and 12 times as long 275 to 310.
+Each of about seven hops checks a pairing, while all nodes of its host do the same.
+
+Forwarding before the check was not built. An honest relay would forward forgeries, so the first forgery would have to switch it off in the whole network, which anyone can cause at no cost. With cores of their own,
+all checks on the path take about 10 ms. The other 70 ms above the bound are the way to the collector, its window, and the hops within a region.
+
+## Routes that outlive their collector
+
+[F610](bugs/F610-dead-collector-route.md). `simulate-network` had missed it, since it never kills a voter, seldom a collector, and measures only the first slot after a kill. A patched one killed three collectors and a tenth of the nodes for three slots.
+Cells are the median full head in ms of consecutive slots, with checks that take three times as long.
+
+| Variant | Nodes | Slots |
+| --- | --- | --- |
+| Before | 600 | 312, 363, 360, 334, 334, 390, 393 |
+| Three times the budget of route frames | 600 | 312, 371, not run further |
+| A route must be shorter than the node's own has been, as in Babel | 600 | 306, 264, 244, 288, 234, 226, 267 |
+| The same | 500 | 311, 249, 264, 232, 212, 210 |
+| **Also a withdrawal without budget** | 500 | 309, 210, 220, 195, 172, 207 |
+
+A region has more collectors for three slots, with 42 sums in place of 15. With a tenth of the nodes ignoring every vote, as joiners do, about 160 votes a slot timed out; with no routes through them, under 20 from the third slot on,
+and the p99 fell from 249 to 295 ms to 229 to 277.
+
+With checks that take 12 times as long, about 200 votes a slot time out without any fault, and the first rule then doubles the sums. A margin of 200 ms instead of 100 ends that, and gains 10 to 35 ms. One of 150 ms already costs 43 ms
+in the slot of a kill, which then has 391, so the margin stays.
