@@ -23,6 +23,10 @@ They draw on the allowance and the regeneration budget, but not on the fork budg
 | Charge the fork budget, and exempt endorsed blocks | The other side's newest block has no votes yet, so any flood of forks would delay a heal. An honest branch without votes would wait even without a flood |
 | Demote a peer whose claimed head had no weight | Identities are free, so every new peer would have to start demoted, and a heal consists of new connections |
 
+## Old votes
+
+In a short run with a fifth of the stake, they took [2.2 to 2.4 times](F630-honest-votes-exceed-the-fork-budget.md) the usual CPU time. That was not profiled, and has no test.
+
 ## HTTP clients
 
 They were once part of this issue. Their requests are work that clients ask for, and threads of reduced priority serve them. The operator's proxy is the place for a quota.

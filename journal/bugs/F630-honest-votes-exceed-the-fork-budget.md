@@ -17,6 +17,7 @@ Repair delivered the dropped votes, so no node kept other messages. But they arr
 | Exempt every first vote of a signer | A fifth of the stake has 1,875 of them a slot, which made the flood of old votes cost seven times the usual CPU time |
 | Raise the age of a usual vote to the 16 slots that a restart can cast | It misses the heal, and frees a quarter of that flood |
 
-With 300,000 validators and eight small stakers that were down for 8 slots, each follower dropped 7 votes before, and none after (one run each).
+With 300,000 validators and eight small stakers that were down for 8 slots, each follower dropped 7 votes before, and none after (one run each). The flood of old votes costs what it did: under BLS with 1 s slots,
+a follower took 129 and 139 ms a slot before, and 127 and 136 after (dev profile, 48 slots with the first burst). Without a flood it took 59, so both are over twice that.
 
 **Test.** `relayed_votes_for_old_blocks_are_budgeted_and_repair_delivers_the_others`.

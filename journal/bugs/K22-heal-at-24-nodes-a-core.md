@@ -40,3 +40,18 @@ among 5,000 nodes with validators, by calculation. Voters now publish one sum of
 
 A long partition with short slots is bound by signatures. In `long-partition.toml` under BLS, each of six nodes verifies the other side's 64 blocks and payloads. That took 900 ms of CPU time a node, 490 of them
 in BLS, and kept four cores busy (dev profile, traced). Three runs on four cores healed in 2.4 slots before this work, 3.1 with the trace and 1.8 on the later release build. A fourth took 14.3, beside another scenario's flood of connections on the same cores.
+
+A profile of that heal gave a node about 830 ms of CPU time: 280 for the blocks' signatures, 73 for the payloads', and 150 for the network thread. Neither side has two thirds of the stake, so no signature can be
+[omitted](../covered-blocks.md). Up to eight fetched blocks now share one pairing check, and so do the payloads of a response. The two changes were measured only together, with the scenario cut to 156 slots, on reserved cores of a busy machine.
+
+| Build | Cores | Heads equal after, slots |
+| --- | --- | --- |
+| Dev profile, before and after, alternately | 4 | 2.6, 2.7, 2.4; 2.3, 2.2, 2.2 |
+| Release ac09d29c, before | 4 | 2.2, 2.6 |
+| Release 64ba721e, after | 4 | 2.25, 2.18, 2.03 |
+| The same | 8 | 1.2 |
+
+**On four cores it violates P5, and on eight it misses the target of one slot.** The earlier 1.8 was not reproduced. By the costs of the operations, the seven messages of each block and payload alone need about 270 ms a node, which is 0.8 slots
+for six nodes on four cores. A trace also showed requests for payloads that were repeated after 100 ms, and fetches of votes without a new signer. Those were not changed.
+
+Expected to fail: `heal_takes_no_more_work_than_two_steady_slots`, in which received bytes stand in for CPU time.

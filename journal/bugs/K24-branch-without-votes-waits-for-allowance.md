@@ -19,4 +19,7 @@ These options were compared by reasoning:
 Since the [fork budget](../flood-cost.md), gossip and other leaves add fork blocks no faster than the allowance refills, after the first 256. The flooder must now claim each fork as its head, to the node itself.
 A credit of one unproven branch for each peer would end that wait. It was not built: with new identities, each credit lets an attacker add a chain as long as the stall.
 
+A peer could also send existing votes with their signers' indices, which need no committee. Equivocators' votes would then endorse a chain of any length, unless the rule required more weight than the node's own head has.
+That rule would be complete, but needs a new request and two passes over the branch. It was not built.
+
 Expected to fail: `used_up_allowance_does_not_delay_a_chain_that_begins_without_votes`.

@@ -19,6 +19,9 @@ So it bounds forks of one parent, and the journal was wrong to call it a bound: 
 A bound has to move such a fork out of memory together with its parent, and bring it back when a descent without weight reaches that parent. A fork that had a vote while its interval was folded is then part of that interval's
 records. Unfolding an interval would bring back its forks, their parents' intervals, and so on, so the peak would remain. That needs a tree whose nodes are paged one by one, in place of folding.
 
+A fixed number of such forks was considered again, since the fork budget already lets nodes hold different ones. It bounds nothing while claimed heads and endorsed blocks are exempt, and without that exemption
+the wait of [K24](K24-branch-without-votes-waits-for-allowance.md) would never end.
+
 ## The documents
 
 `docs/limits.md` said that no peer can make a node use unbounded memory, and `docs/promises.md` assumed this attack away. The promise now stands without that assumption, and both name this as an open bug.
