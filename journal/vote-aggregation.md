@@ -99,3 +99,6 @@ The primary's turns are at 4 and 8 twelfths of every slot. A turn every 3.75 twe
 where 10 sufficed, misses the next block, and so does one after 4 twelfths whose aggregators are both dead.
 
 One sampled follower among 850 processes then received 90 aggregates in 17 batches. The changes were not measured apart on processes.
+
+A follower of that run took 340 ms of CPU time a slot, against a target of 150; the run of 10,000 had 623. The runs differ in size and hosts, so that is no measured gain. In its steady slots, the larger one took 160 for verification, 108 for the network with its link emulation,
+and 76 on the head thread. The calculated floor of verification on an idle core is about 60 ms: 24 for 140 aggregates, 20 for 17 pairing checks, and 15 to sum a committee's 31,250 keys. No profile was taken after the change.

@@ -119,3 +119,19 @@ and the p99 fell from 249 to 295 ms to 229 to 277.
 
 With checks that take 12 times as long, about 200 votes a slot time out without any fault, and the first rule then doubles the sums. A margin of 200 ms instead of 100 ends that, and gains 10 to 35 ms. One of 150 ms already costs 43 ms
 in the slot of a kill, which then has 391, so the margin stays.
+
+## The result
+
+`simulate-network --bls-delays --slots 1 --warm-up-slots 3`, one slot of seed 0 for each row. Cells are p50; p99 in ms. Each node has a core of its own, and no joiner loads the links.
+
+| Nodes, payload | Block | Stored | Full head | Its bound |
+| --- | --- | --- | --- | --- |
+| 10,000, 91 KiB | 106; 138 | 96; 115 | 216; 274 | 88; 141 |
+| 10,000, 1,454 KiB | 126; 157 | 103; 132 | 245; 308 | 119; 128 |
+| 2,000, 1,454 KiB, a tenth killed | 97; 130 | 96; 118 | 201; 274 | 90; 138 |
+| 400, 10 MiB | 95; 124 | 134; 149 | 223; 272 | 91; 145 |
+
+The first two rows took 2,500 CPU s and 34 GiB, so the last two were not run at that size. The kill spares voters and builders.
+
+Six processes on loopback still miss their 7 ms. In three alternating runs on 4 cores, with 300,000 validators and slots of 4 s, the median full head took 11.4, 10.6 and 12.0 ms, against 13.0, 11.8 and 11.5 before, which is within the noise.
+The guess that the collector and the batch timer cost several ms there was wrong. That path was not traced again; [vote-jobs.md](vote-jobs.md#reveal-to-full-head) has the last trace and the floor.
