@@ -152,7 +152,7 @@ Two development builds took 30.6 and 36.0 s to the head, and a release build 36.
 The blocks are bound by their requests: each response has about 100, and the next request leaves when it has arrived. That took 0.6 s, beside a backfill from the same holder.
 The queue therefore never fills, and each job verifies its tail for only 100 blocks.
 
-Not built, by expected gain:
+[Joiners now share a base state](checkpoint-spans.md), which has later figures. These were the candidates, by expected gain:
 
 - Several outstanding requests for finalized blocks. Each needs an end slot, so that a truncated response leaves no gap.
 - Deferring the backfill until the node has the head.

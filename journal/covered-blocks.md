@@ -41,8 +41,8 @@ Covering votes come after the covered blocks, and their committees depend on the
 | **A second transition without hashing runs ahead, as a job** | Chosen. It holds one state, costs 0.3 ms a block, and only names the signers |
 
 The job verifies its last 22 to 32 blocks in full, and those include the covering votes. So nothing carries over between jobs but the state. That tail costs about 170 ms,
-which is why up to eight responses wait. Its state has private caches, since forged votes can give an index another key. The stand-in scheme takes the same path, so every
-simulator family runs it.
+which is why up to eight responses wait. Its state has private caches, since forged votes can give an index another key. In the simulator the stand-in scheme takes the same path, so every
+family runs it.
 
 ## Each change
 
@@ -65,10 +65,20 @@ Release builds on 4 reserved cores, alternately, in blocks a second:
 | Stand-in | 2,160, 2,406, 2,501 | 1,837, 1,552, 1,806, 1,716, 1,946 |
 
 **The target of 2,000 is missed.** A block costs 2.2 to 2.5 ms of CPU time. By estimate, 0.6 are for the proposer's signature, about 1 for the two transitions, and the rest for the
-jobs' tails, archiving and the concurrent backfill of payloads. The stand-in has no signatures to save, and is a quarter slower. It keeps this path so that the simulator tests it.
+jobs' tails, archiving and the concurrent backfill of payloads. The stand-in has no signatures to save, and is a quarter slower. Its nodes therefore no longer take this path, and only the simulator makes them.
+
+With that and the [later changes](checkpoint-spans.md#forward-sync-after-the-checkpoint), alternately, on four cores that the node shares with its two holders:
+
+| Scheme | Before | After |
+| --- | --- | --- |
+| BLS | 1,472, 1,637, 1,475; 168 to 176 MiB | 1,552, 1,625, 1,679; 167 to 182 MiB |
+| Stand-in | 1,734, 1,790, 1,825; 151 to 161 MiB | 1,958, 2,006, 2,026; 108 to 109 MiB |
+
+The build from before the lookahead did not run in this comparison, so the stand-in's earlier 2,160 to 2,500 are not shown to be restored. BLS still misses 2,000, which allows 40 CPU seconds for the 20,188 blocks
+on four cores that do nothing else. A profile of 46 s has 20.8 for signatures, 10.3 for the import, 6.9 for the lookahead's transition, and 8.1 for archiving and backfill. The proposers' signatures alone are 12 s.
 
 ## What stays slow
 
 - Below two thirds of participation nothing is covered. The job then wastes a tenth, and the blocks take the old path.
-- Only one request for finalized blocks is outstanding, and a response has 1 MiB. With a million validators that is 100 blocks, so a home link delivers about 140 a second.
+- Only one request for finalized blocks is outstanding, and a 0.5.3 peer's response has 1 MiB. Other peers send 256 compressed blocks.
 - One forged signature makes the job repeat the blocks before it once. Up to 32 blocks are then verified in full to name the sender.
