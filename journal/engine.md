@@ -47,3 +47,15 @@ and extreme gas and fee fields, all got `INVALID` from both ethrex 24 and Ethere
 
 For blocks of 2.7 MB the connector first added 33 ms. In its profile, page faults and unmapping took about half, Keccak 13%, SHA-256 8% and JSON 6%: the node's allocator settings return each large buffer to the kernel.
 Keeping the buffers changed the medians of three alternating pairs from 37, 43 and 74 ms to 19, 37 and 35 ms, in a dev build on a loaded host. Both hashes need about 3 ms a MB, and the rest is the node's read and the copies.
+
+The connector now fetches and checks a payload when the node stores it, on a worker thread, and only once. Before, a due fork choice update made it repeat both hashes.
+Medians in ms over 9 blocks of 2.9 MB, with release builds, ethrex and 4 reserved cores; the worst block is in brackets:
+
+| Network | Connector | Before | After |
+| --- | --- | --- | --- |
+| One node, whose head is full as soon as it has the payload; two pairs | Following | 20.6 (40.8), 18.4 (34.8) | 13.7 (25.9), 18.2 (38.8) |
+| | Building | 17.5 (22.1), 17.4 (22.5) | 16.9 (19.0), 22.4 (29.4) |
+| Six nodes on home links; one pair | Following | 18.3 (34.0) | 10.8 (21.4) |
+
+One node leaves no time to hide the work in, and shows no gain beyond the noise. The floor there is about 11 ms: Keccak takes 7.5 and SHA-256 3.3. The node's read and the copies add the rest. Running the two hashes
+side by side would save 3 ms, and is not built. On overloaded cores, a dev build added 71 ms at the median in `execution_run.py --data-bytes 120000`.

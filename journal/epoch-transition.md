@@ -42,4 +42,4 @@ A live node does both late in the slot before the epoch's first block. Forward s
 
 With the stand-in, a block takes 402 to 418 µs, against 334 to 380 in alternating runs and 420 to 470 in that release's documents. The difference was not profiled.
 Since then, keys have moved from one array to chunks that branches share, which an open registry needs, and each read of a key follows one more pointer. In `signature_cost`, summing a key takes 4 to 11 ns
-against 1 to 4, and one verification 29 to 48 ns against 16. Under BLS the ranges of both releases overlap, or the new one is faster.
+against 1 to 4, and one verification 29 to 48 ns against 16. Under BLS, a key takes 0.40 to 0.44 µs against 0.37 to 0.38, since its x coordinate is converted at each use, which saves 72 MiB. The other ranges overlap, or the new release is faster.

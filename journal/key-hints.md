@@ -53,3 +53,7 @@ With a million validators, loading the hints took 390 ms of a restart, of which 
 
 A loaded hint now does depend on hand-written arithmetic. It accepts only integers that are equal, after at most one addition of the modulus, and leaves every other case to `blst`.
 The tests compare its results with `blst`'s for 400 keys, and flip each bit of a key and of a hint.
+
+In six alternating pairs of release builds on a busy host, the first 3 s of a restart took 0.50 to 0.70 CPU seconds, against 0.72 to 0.91 before this and [the faster epochs](epoch-transition.md). That misses 0.5. About 0.2 s of it
+are in the kernel, which maps and fills 150 MB. The profile of a dev build has 190 ms for the hints, 100 for reading and hashing the keys and the state, 140 for replaying blocks with their shufflings, and 110 for
+counting their votes. The bound is about 0.3 s: those page faults, 40 ms of multiplications, and 45 ms of hashes for the keys. Storing fork choice's votes and the keys' roots would come closest to it.

@@ -92,3 +92,15 @@ p50/p99 in ms, one run each. Submissions arrive at 100 a second with payloads of
 Two reads were improved, against the figures above. A page of 2,048 `validators` is serialized without JSON trees: 4.6 ms of CPU time, from 13.
 The index by key sorts 32-bit hashes: the first lookup among 1,000,000 takes 100 ms, from 317 on this machine. An epoch's `committees` still takes 16 to 75 ms.
 Removing the copies of a submitted envelope saved 19 MiB of peak memory, and no measurable time.
+
+## Release 0.6.0 against 0.5.3
+
+Three alternating pairs at 80,000 records a second, for 7 s each, on 8 reserved cores of a busy host. The new release had 1,080,000 slots, and the old one only 150,016, which favours its caches.
+
+| | Records a second | p99, ms | CPU µs a record | `bench serve`, once |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 79,615; 73,368; 79,416 | 62; refusals; 104 | 41; 44; 43 | 92,212 a second, p99 2.8 ms |
+| 0.5.3 | 79,942; 67,589; 79,987 | 90; refusals; 20 | 40; 46; 39 | 89,972, p99 2.9 ms |
+
+Both miss the p99 of 10 ms here, although 0.5.3 has met it on an idle machine. At 41 µs, 80,000 records take 82% of four cores, so a pause of the host builds a queue that drains slowly.
+With 128 requests in flight instead of a fixed rate, the p99 is under 3 ms.
