@@ -397,7 +397,8 @@ impl HistoryService {
         let deadlines = [
             self.download.as_ref().and_then(CheckpointDownload::get_deadline),
             self.retained_span.as_ref().map(|(_, end_time)| *end_time),
-            self.fetcher.get_deadline(),
+            // Without an anchor the fetcher sends nothing, so its deadline would stay due.
+            self.backfill.get_anchor().and(self.fetcher.get_deadline()),
             self.backfill.get_deadline(),
             self.server.get_deadline(),
             self.reads.get_deadline(),

@@ -475,5 +475,6 @@ fn run_has_a_thread_whose_name_a_panic_prints() {
 #[test]
 fn every_block_and_payload_is_read_from_a_node_without_them() {
     let names = "fetched_blocks fetched_payloads unanswered_reads forged_responses";
-    check_seeds(Family::Reads, 0..2, names);
+    // In the last seed, the node gets reads before it has loaded its anchor.
+    check_seeds(Family::Reads, [0, 1, 50008], names);
 }
