@@ -41,6 +41,8 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes at the production load
 - [flood-cost](flood-cost.md): The CPU time of floods
 - [hand-written-parts](hand-written-parts.md): Hand-written parts that crates have replaced
+- [epoch-transition](epoch-transition.md): The epoch transition with compressed balances
+- [full-blocks](full-blocks.md): Full blocks with a large registry
 
 ## Storage and history
 
@@ -64,6 +66,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [request-tracker](request-tracker.md): One request tracker for all downloads
 - [shares](shares.md): Shares: when a default may delete
 - [table-or-redb](table-or-redb.md): The chain store's table, or `redb`
+- [checkpoint-spans](checkpoint-spans.md): Joiners share a base state
 
 ## Network and node
 
@@ -95,6 +98,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [key-management](key-management.md): Keystores, histories and changes of keys
 - [rewards](rewards.md): Rewards and missed duties
 - [signer](signer.md): A signer that serves several nodes
+- [shared-queues](shared-queues.md): A large payload behind a queue that many nodes share
 
 ## Tests and reviews
 
@@ -371,7 +375,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F308](bugs/F308-cache-mixes-formats.md): A caching nginx served SSZ to JSON clients
 - [F310](bugs/F310-obsolete-bid-blocks-later-runs.md): An obsolete bid blocked later runs of a publisher
 - [F311](bugs/F311-dns-lookup-delays-builder-exit.md): A hanging DNS lookup kept a finished publisher alive
-- [F312](bugs/F312-slow-builder-clock.md): A builder with a slow clock gets no payload included (open)
+- [F312](bugs/F312-slow-builder-clock.md): A builder with a slow clock gets no payload included
 - [F313](bugs/F313-local-node-hides-slow-uplink.md): A local node hid a publisher's slow uplink
 - [F320](bugs/F320-lost-header-costs-payloads.md): the loss of a block's record header can cost intact payloads
 - [F321](bugs/F321-damaged-block-costs-its-payload.md): a damaged finalized block costs its intact payload
@@ -417,7 +421,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F423](bugs/F423-keys-directory-without-keys.md): a wrong `--keys-dir` gives a synced node without validators
 - [F461](bugs/F461-upgraded-nodes-stopped-beside-a-late-majority.md): With just over half of the stake late for an upgrade, finality never returned
 - [F470](bugs/F470-isolated-node-takes-presence.md): a node without peers takes its signer's presence
-- [F471 (open)](bugs/F471-isolated-node-with-later-head.md): a node without peers and with a later head takes its signer's presence
+- [F471](bugs/F471-isolated-node-with-later-head.md): a node without peers and with a later head takes its signer's presence
 - [F480](bugs/F480-own-majority-on-a-slow-clock.md): a node with a majority and a slow clock votes twice under chain version 2
 - [F490](bugs/F490-missing-retention-file.md): A missing retention file deleted an archive (fixed)
 - [F491](bugs/F491-lost-seed-lowers-block-retention.md): A lost seed made an unchanged block retention delete the share (fixed)
@@ -438,7 +442,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K15](bugs/K15-leak-finalizes-both-sides.md): in a long partition the leak finalizes both sides
 - [K16](bugs/K16-full-head-with-damaged-payload.md): a node reports a full head whose payload is damaged
 - [K17](bugs/K17-damaged-history-stays-listed.md): damaged history stayed listed, and damage to an index cost intact data
-- [K18](bugs/K18-verified-slots-after-distant-checkpoint.md): verified slots are refused after a distant checkpoint (open)
+- [K18](bugs/K18-verified-slots-after-distant-checkpoint.md): verified slots are refused after a distant checkpoint
 - [K19](bugs/K19-builder-restart.md): A restarted builder published its input again
 - [K20](bugs/K20-vote-limits-depend-on-order.md): the limits on votes depend on arrival order
 - [K21](bugs/K21-ex-ante-reorgs.md): ex-ante reorgs orphan honest blocks
@@ -533,3 +537,17 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F530](bugs/F530-judged-beside-the-head.md): A follower diverged after a reorganization
 - [F531](bugs/F531-unjudged-head.md): An invalid block became a client's `latest`
 - [F532](bugs/F532-null-requests.md): ethrex built no block under Cancun
+- [F533](bugs/F533-builder-follows-a-stored-head.md): a stored head advanced the builder's clock
+- [F535](bugs/F535-lost-state-beside-pruning-client.md): a pruning client needed an empty database after the loss of the state directory
+- [F536](bugs/F536-building-moves-the-head.md): a building client showed the other branch, and a blob transaction stopped its bids
+- [F537](bugs/F537-osaka-taken-as-prague.md): a genesis with Osaka was taken as Prague
+- [F560](bugs/F560-floods-that-double-cpu-time.md): floods of connections and of claimed heads can more than double the CPU time
+- [F610](bugs/F610-dead-collector-route.md): A dead collector's route kept circulating
+- [F611](bugs/F611-repairs-congest-a-shared-queue.md): Repairs prolonged the congestion that had caused them
+- [F630](bugs/F630-honest-votes-exceed-the-fork-budget.md): honest votes exceeded the fork budget
+- [F640](bugs/F640-payload-header-is-never-repaired.md): The index did not restore a payload's damaged header (fixed)
+- [F641](bugs/F641-expired-payload-is-awaited.md): A node awaited payloads that had expired everywhere (fixed)
+- [F642](bugs/F642-four-pieces-a-round-trip.md): A joiner fetched four payload pieces in each round trip (fixed)
+- [F643](bugs/F643-read-before-the-anchor-spins.md): A read before the anchor kept the history thread busy (fixed)
+- [F660](bugs/F660-publisher-with-an-old-state-directory.md): A publisher with an old state directory repeats messages (a limit)
+- [F680](bugs/F680-verify-deletes-blocks-after-an-upgrade.md): `history verify` deleted every block since an upgrade (fixed)
