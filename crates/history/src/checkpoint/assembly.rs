@@ -281,6 +281,7 @@ impl Assembly {
     }
 
     pub fn set_state(&mut self, state: BeaconState) {
+        self.registry = Some(state.get_registry().clone());
         (self.state, self.is_replaying) = (Some(Arc::new(state)), false);
     }
 
@@ -315,7 +316,6 @@ impl Assembly {
         let (Some(state), Some((peer, block))) = (self.state.clone(), self.block.clone()) else {
             return Ok(None);
         };
-        self.registry = Some(state.get_registry().clone());
         if let Err(reason) = self.verify_signature(&block) {
             self.block = None;
             return Err((peer, reason));
@@ -365,5 +365,15 @@ mod tests {
         };
         assert!(download(&forged_anchor).is_err());
         assert_eq!(download(&anchor).unwrap().unwrap().unwrap().block, anchor.block);
+
+        // On a span's route, the signature can arrive after the state.
+        let genesis_keys = builder.get_anchor().state.get_registry().clone();
+        let config = builder.get_config().clone();
+        let mut assembly = Assembly::new(anchor.checkpoint, config, Some(genesis_keys), None);
+        assembly.set_state((*anchor.state).clone());
+        let peer = PeerId(Default::default());
+        assert!(assembly.add_block(peer, (*forged_anchor.block).clone()).is_err());
+        assert_eq!(assembly.add_block(peer, (*anchor.block).clone()), Ok(()));
+        assert!(assembly.try_finish().unwrap().unwrap().is_ok());
     }
 }
