@@ -149,10 +149,12 @@ impl SignerService {
         }
         let voters = Voters::select(&self.sessions, &self.config, now);
         let clock_slot = self.config.get_slot_at(now);
-        // Presence vouches only for a chain, and it is what a node without its answer lacks.
-        let get_rank = |report: &NodeReport| match duty.needs_permit() {
-            true => Rank::new(report, clock_slot),
-            false => Rank::new(report, clock_slot).get_chain_rank(),
+        // Presence vouches only for a chain, and it is what a node without its answer lacks. A sync vote names
+        // only a block, whose payload can arrive while the request waits.
+        let get_rank = |report: &NodeReport| match duty {
+            Duty::SyncVote => Rank::new(report, clock_slot).without_payload(),
+            _ if duty.needs_permit() => Rank::new(report, clock_slot),
+            _ => Rank::new(report, clock_slot).get_chain_rank(),
         };
         let rank = get_rank(&waiting.report);
         let identity = self.sessions.get(&waiting.session_id).map(|session| session.identity);

@@ -12,7 +12,8 @@ use cassowary_types::{
 
 use super::*;
 use crate::signer::{
-    Member, NominationRequest, PresenceRequest, SignRequest, SignedMessage, VoteRequest,
+    Member, NominationRequest, PresenceRequest, SignRequest, SignedMessage, SyncVoteRequest,
+    VoteRequest,
 };
 use crate::votes::{PresenceData, PresenceMessage};
 
@@ -238,6 +239,17 @@ fn a_node_that_lacks_the_payload_or_has_just_started_does_not_build_the_block() 
         assert_eq!(harness.exchange(2, request_block(SLOT, 2)), []);
         assert_ne!(harness.exchange(0, request_block(SLOT, 1)), []);
     }
+}
+
+#[test]
+fn sync_vote_that_was_requested_before_the_payload_is_signed() {
+    let mut harness = Harness::new(1);
+    harness.reports[1..].fill(Some(NodeReport { is_head_full: true, ..create_report(9) }));
+    let members = vec![Member { position: 0, index: 0, subnet: 0 }];
+    let request = SyncVoteRequest { slot: SLOT, beacon_block_root: Root::ZERO, members };
+    let mut messages = harness.exchange(0, NodeMessage::Request(SignRequest::SyncVote(request)));
+    messages.extend(harness.run_until(SLOT, 4));
+    assert_eq!(messages.len(), NODES.len());
 }
 
 #[test]
