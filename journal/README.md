@@ -116,6 +116,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [simulated-restores](simulated-restores.md): Simulating restores of several nodes
 - [cost-of-0.5.0](cost-of-0.5.0.md): The main job, timed against 0.4.0
 - [figures-0.3.0](figures-0.3.0.md): The figures of release 0.3.0
+- [figures-0.4.0](figures-0.4.0.md): The network figures of release 0.4.0
 - [cost-of-0.6.0](cost-of-0.6.0.md): What the redesigns of 0.6.0 cost in the shipped scenarios
 
 ## Bugs
@@ -550,4 +551,8 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F642](bugs/F642-four-pieces-a-round-trip.md): A joiner fetched four payload pieces in each round trip (fixed)
 - [F643](bugs/F643-read-before-the-anchor-spins.md): A read before the anchor kept the history thread busy (fixed)
 - [F660](bugs/F660-publisher-with-an-old-state-directory.md): A publisher with an old state directory repeats messages (a limit)
+- [F662](bugs/F662-publisher-falls-back-to-an-expiring-root.md): A publisher falls back to a root that then expires (open)
 - [F680](bugs/F680-verify-deletes-blocks-after-an-upgrade.md): `history verify` deleted every block since an upgrade (fixed)
+- [F681](bugs/F681-joiner-bans-sources-of-a-late-signature.md): A joiner banned every source of its checkpoint's signature (fixed)
+- [F682](bugs/F682-signer-drops-delayed-sync-votes.md): A new signer dropped half of its sync votes beside self-built payloads (fixed)
+- [F683](bugs/F683-joiner-exceeds-its-memory-limit.md): A joiner exceeds its memory limit (open)

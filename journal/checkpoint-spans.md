@@ -99,3 +99,8 @@ Two larger steps were not built:
 
 A development build on 16 busy cores took 4.6; 11.4, then 10.9; 15.2, and 26.6; 31.8. In it, a joiner needed 0.7 to 6.9 s for its checkpoint and then 6.5 to 10 s for the records. The bound counts neither the checkpoint nor the
 unfinalized payloads, and leaves 2 s for both. The early joiners' shares, of 93 MB each, also take the uplinks from the late joiners' records. Untried: servers send records before blocks.
+
+## What it costs a small network
+
+Among [thirty nodes](../docs/performance.md#against-earlier-versions) with the stand-in scheme, the slowest of five joiners reaches its head in 3.6 to 6.9 s, against 2.5 to 4.0 s on 0.5.3. That was not profiled, so the spans' part of it is unknown:
+a joiner replays up to 32 epochs that a holder replayed before. Under BLS the same join takes a third of 0.5.3's time.

@@ -63,7 +63,7 @@ They reported the finalized epoch after 2 s, finalized a new one after 93 s, and
 ## Three versions, alternately
 
 Thirty hosts behind the packet-level emulator on 8 cores: 5 in data centres, 20 on home links and 5 on slow ones, with 5 joiners, 3 holders and 24 slots. Six machines each ran
-77794e4, 0.3.0 and d81a638 one after another, in rotating order and with link seeds 31 to 33. [The runs with loss](../docs/performance.md#against-earlier-versions) are in the manual. Without loss:
+77794e4, 0.3.0 and d81a638 one after another, in rotating order and with link seeds 31 to 33. [The runs with loss](figures-0.4.0.md#against-earlier-versions) have their own page. Without loss:
 
 | p99, for each link seed | 77794e4 | 0.3.0 | d81a638 |
 | --- | --- | --- | --- |

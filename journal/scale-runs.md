@@ -165,6 +165,6 @@ Smaller runs on many hosts each found a fault that neither one machine nor virtu
 | 500 nodes on 21 one-core hosts | A [collapse](overload.md) |
 | 300 joiners beside 620 nodes on 60 hosts, 220044c | A quarter of the nodes stored payloads after 1.7 s. Joiners took 56 s to the head and 2.36 times the bound, at the p99 ([causes](history-credit.md)) |
 
-With those fixes, the [reference run](../docs/performance.md#6000-nodes) passed at its first attempt. Its sealed p99 to the full head is 397 ms against 380, because of
+With those fixes, the [reference run](figures-0.4.0.md#6000-nodes) passed at its first attempt. Its sealed p99 to the full head is 397 ms against 380, because of
 three payloads of 2 MB. Unsealed payloads take 719 ms to stored, against 148 on virtual time for a somewhat smaller size. We did not profile either. The likely cause of the second is that
 thirty nodes' shards pass through one tunnel within the same 100 ms: with one node on each machine, 2 MB took 435 ms.

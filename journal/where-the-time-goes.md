@@ -15,7 +15,42 @@ After the first large run, two questions are left that one machine cannot answer
 - whether joiners that share a base state, and later turns for aggregators, remove the waits that it showed;
 - whether the busy load works when a payload takes four hops.
 
-## The table
+## The second run
+
+`scenarios/production/full.toml` on 64ba721e, on 250 other hosts of the same size. The hypervisor took 2% of a host at the median and 43% at the p99, against 7% and 54%, so **a part of each gain is the hosts'.**
+The build adds [spans](checkpoint-spans.md), [later turns for aggregators](vote-aggregation.md), [F610](bugs/F610-dead-collector-route.md), [F611](bugs/F611-repairs-congest-a-shared-queue.md) and a [faster epoch transition](epoch-transition.md).
+**It failed its scenario:** two joiners [exceeded their memory limit](bugs/F683-joiner-exceeds-its-memory-limit.md), and eleven [banned honest peers](bugs/F681-joiner-bans-sources-of-a-late-signature.md), of which one never reached its head.
+No check of heads, finality, signatures or history failed, and heads were equal 0.6 slots after the heal.
+
+| Phase | Limit: median; p99 | Half | 90% | p99 | Last | First run's half; p99 | Up to the 90%, on average | The slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Block to head, steady, ms | 58; 84 | 129 | 190 | 289 | 774 | 155; 500 | Links 73, queues and tunnels 28, relays' checks 8, import 13 | Import 188 |
+| The same as the join starts | 58; 84 | 130 | 184 | 269 | 903 | 155; 496 | 73, 28, 8, 14 | Import 168 |
+| At the join's peak | 59; 84 | 198 | 395 | 807 | 10,231 | 321; 1,493 | 80, 37, 12, 77 | Import 1,014 |
+| In the partition | 58; 74 | 127 | 217 | 378 | 1,111 | 219; 1,230 | 70, 29, 7, 14 | Import 277 |
+| Healed | 59; 84 | 141 | 199 | 297 | 998 | 216; 823 | 78, 29, 8, 15 | Import 198 |
+| Reveal to full head, steady, ms | 115; 168 | 360 | 418 | 501 | 1,277 | 346; 552 | The key's links 70, queues 12, decryption and fsync 6, waiting for the PTC 264 | The PTC, 448 |
+| The same as the join starts | 112; 168 | 383 | 430 | 495 | 749 | 375; 716 | 71, 15, 5, 283 | The PTC, 370 |
+| At the join's peak | 115; 168 | 378 | 1,262 | 3,322 | Never | 561; never | 72, 21, 34, 320 | The two payloads of 2 MB, stored after 1.1 s at the median and 5.1 at the p99; 39 samples are missing |
+| Healed | 116; 168 | 312 | 362 | 426 | 800 | 441; 868 | 70, 10, 6, 219 | The PTC, 315 |
+| Joiner's start to its checkpoint, s | 5 | 18 | 48 | 132 | Never | 80; 206 | 8 CPU s | Those that start while all boot nodes are down wait 36 s; then F681 |
+| To the head, s | 7 | 41 | 98 | 167 | Never | 157; 377 | 19 s and 32 CPU s after the checkpoint | The same, and the 50 that were killed |
+| To verified history, s | 53 | 97 | 146 | 169 | Never | 189; 369 | 52 s and 31 CPU s after the head | The same |
+
+A follower took 349 ms of CPU time a slot, against 623: verification 120, network 133, head 79. It held 271 MiB. Old reads had a p99 of 54 ms for blocks and 72 for payloads, and 527 of 263,500 failed.
+At the peak, the median host spent 30% in the nodes and 19% in the kernel.
+
+Of the obstacles below, the third is gone, the fourth is halved, and the fifth fell to about 150 aggregates in one sampled slot. The first and the sixth are smaller. **The PTC's wait did not move,** although large votes now skip the collector.
+On virtual time, with a core for each node, it is about 120 ms, and it grows to 290 when checks are eight times slower. Forwarding before the check is still untried.
+
+A rehearsal with 1,000 nodes showed F610: after the kill, the wait stayed at 487 ms. It lost the four hosts of its hostile peers to full disks, and never showed F681.
+
+**The [busy load](../docs/performance.md#the-busy-load)** at 1,000 nodes passed its checks, but its payloads of 10 MiB took 3.4 s to be stored at the median, and often missed the PTC's deadline. A host then has to pass
+40 copies of 5 MB in each direction through one tunnel thread, which [the model](shared-queues.md) had predicted. So this test bed cannot show whether 1 s holds.
+
+The brief's 6,000 processes were not run under BLS. The large runs used the budget, and at the same density the run would have measured the same shared cores.
+
+## The first run
 
 One run of `scenarios/production/full.toml` on an earlier rebase of 46032bfb's parent, with `recording.times`: 10,000 nodes on 250 virtual hosts of 8 cores, so five nodes share a core. The hosts share their
 machines, and the hypervisor took 7% of a host at the median and 54% at the p99. Clocks agreed within about 1 ms. No promise was violated, and heads were equal 1.7 slots after the heal.
@@ -50,7 +85,7 @@ Old reads had a p99 of 157 ms for blocks and 195 for payloads, and 90 of 263,410
 the votes, and 6 ms; that is an estimate. A checkpoint is 62 MB at 100 Mbit/s, and the head adds 2 s for the keys and blocks. The history's limit is 500 times 333 MB over all honest uplinks. The steps are
 measured along each message's own path. They add up to a few ms more than the latency, since a proposer sends before it imports. The joiners' shares leave out the 50 that were killed.
 
-## What stands in the way
+## What stood in the way after the first run
 
 Nothing is within twice its limit.
 

@@ -55,3 +55,8 @@ A profile of that heal gave a node about 830 ms of CPU time: 280 for the blocks'
 for six nodes on four cores. A trace also showed requests for payloads that were repeated after 100 ms, and fetches of votes without a new signer. Those were not changed.
 
 Expected to fail: `heal_takes_no_more_work_than_two_steady_slots`, in which received bytes stand in for CPU time.
+
+## The same load with and without idle cores
+
+Both on 64ba721e. `long-partition.toml` healed in 2.24 to 2.34 slots in three runs on saturated cores, which looked like a regression. On three cores of its own it took 0.8, as did ac09d29c; three builds between them took 0.7 to 1.1.
+An independent recorded run with 1 s slots had heads that differed for up to 13.6 slots on saturated cores. With eight cores of its own, the same seed's five heals took at most 0.2.
