@@ -1,8 +1,12 @@
-//! Chain version 1 keeps the roots and encodings of release 0.5.3.
+//! Chain versions 1 and 2 keep the roots and encodings of releases 0.5.3 and 0.6.0.
 //!
 //! Commit 222316e9 wrote `fixtures/release-0.5.3-chain.tar.zst` with `ChainBuilder` and `HistoryStore`. The
 //! chain has 512 validators, blocks in slots 1 to 40 and 8,130 to 8,288, both kinds of slashing, an inactivity
 //! leak, and no block in the first slot of period 1. Never regenerate it.
+//!
+//! Commit 89f56ba7 wrote `fixtures/release-0.6.0-chain.tar.zst` with `ChainBuilder`. Its 381 blocks have transfers,
+//! deposits, paid bids, a slashing, exits of which one sheds its weight in steps, withdrawals, a stall with and
+//! without a majority, and an upgrade of version 2. Never regenerate it.
 
 use std::collections::HashMap;
 use std::io::Read;
@@ -13,7 +17,7 @@ use cassowary_history::{ChunkContents, HistoryAnchor};
 use cassowary_light_client::HistoryRecord;
 use cassowary_state::{Anchor, StateManifest, apply_block};
 use cassowary_storage::{HistoryStore, MemoryDisk};
-use cassowary_types::{NetworkConfig, Root};
+use cassowary_types::{Decode, NetworkConfig, Root, SignedBeaconBlock};
 
 const ANCHOR_ROOT: &str = "0x72eb69f19105414f52054f53c0c17ea4035ee0b3d69d929b8d62e3b2acebda2c";
 const ANCHOR_STATE_ROOT: &str =
@@ -28,9 +32,8 @@ struct Fixture {
     history_anchor: Arc<HistoryAnchor>,
 }
 
-static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
-    let compressed = include_bytes!("fixtures/release-0.5.3-chain.tar.zst");
-    let mut archive = tar::Archive::new(zstd::Decoder::new(&compressed[..]).expect("zstd"));
+fn read_archive(compressed: &[u8]) -> HashMap<String, Bytes> {
+    let mut archive = tar::Archive::new(zstd::Decoder::new(compressed).expect("zstd"));
     let mut files = HashMap::new();
     for mut entry in archive.entries().expect("the fixture is an archive").flatten() {
         let mut bytes = Vec::new();
@@ -38,6 +41,11 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
         let name = String::from_utf8_lossy(&entry.path_bytes()).replace("./", "");
         files.insert(name, Bytes::from(bytes));
     }
+    files
+}
+
+static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
+    let files = read_archive(include_bytes!("fixtures/release-0.5.3-chain.tar.zst"));
     let config: NetworkConfig = toml::from_slice(&files["network.toml"]).expect("network.toml");
     let genesis = Anchor::decode(&files["genesis.ssz"], None).expect("genesis.ssz");
     let registry = genesis.state.get_registry();
@@ -94,4 +102,27 @@ fn chunks_and_periods_verify_and_yield_the_same_proofs() {
         record.verify(record.slot, ANCHOR_ROOT.parse().unwrap()).unwrap();
         assert_eq!(store.get_reader().get_record(record.slot, None).unwrap(), record);
     }
+}
+
+#[test]
+fn version_2_replays_to_the_same_state_roots_and_encodings() {
+    let files = read_archive(include_bytes!("fixtures/release-0.6.0-chain.tar.zst"));
+    let config = NetworkConfig {
+        schedule: toml::from_slice(&files["upgrades.toml"]).unwrap(),
+        ..toml::from_slice(&files["network.toml"]).unwrap()
+    };
+    let genesis = Anchor::decode(&files["genesis.ssz"], None).unwrap();
+    genesis.verify(config.get_genesis_checkpoint(), &config).unwrap();
+    let anchor = Anchor::decode(&files["anchor.ssz"], Some(genesis.state.get_registry())).unwrap();
+    let checkpoint = "0xf2111191313df425872bacb10a47433979d93538004f36ca98a97c401d196308:261";
+    anchor.verify(checkpoint.parse().unwrap(), &config).unwrap();
+    let mut state = (*genesis.state).clone();
+    for block in Vec::<SignedBeaconBlock>::from_ssz_bytes(&files["blocks.ssz"]).unwrap() {
+        apply_block(&mut state, &block, &config, true).unwrap();
+    }
+    assert_eq!((state.get_version(), state.compute_root()), (2, anchor.block.message.state_root));
+    assert!(state.encode_manifest() == files["manifest"]);
+    assert!(anchor.encode_without_keys() == files["anchor.ssz"]);
+    assert!(genesis.encode_with_keys() == files["genesis.ssz"]);
+    StateManifest::verify(&files["manifest"], state.compute_root()).unwrap();
 }
