@@ -47,7 +47,9 @@ pub fn check_keystore(input: &mut Input) {
 pub fn check_interchange(input: &mut Input) {
     let create_entry = |index| {
         let vote_epochs = Some((input.vary(3), input.vary(4)));
-        let history = KeyHistory { block_slot: Some(input.vary(100)), vote_epochs };
+        let fence_source_epoch = (index == 1).then(|| input.vary(4));
+        let history =
+            KeyHistory { block_slot: Some(input.vary(100)), vote_epochs, fence_source_epoch };
         (SCHEME.derive_public_key(&derive_secret_key(1, index)), history)
     };
     let text = Interchange::from_iter((0..2).map(create_entry)).to_json(Root::ZERO);
@@ -64,7 +66,7 @@ pub fn check_interchange(input: &mut Input) {
         let history = interchange
             .get_history(&serde_json::from_value(entry["pubkey"].clone()).unwrap())
             .unwrap();
-        let (source_epoch, target_epoch) = history.vote_epochs.unzip();
+        let (source_epoch, target_epoch) = history.get_possible_vote_epochs().unzip();
         for (list, field, bound) in [
             ("signed_blocks", "slot", history.block_slot),
             ("signed_attestations", "source_epoch", source_epoch),

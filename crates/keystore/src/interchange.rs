@@ -13,11 +13,16 @@ use serde_utils::quoted_u64;
 
 pub const MAX_INTERCHANGE_BYTES: u64 = 16 << 30;
 const FORMAT_VERSION: u64 = 5;
+/// The `signing_root` of the vote that stands for a fence. A tool that does not know it takes that vote for a signed
+/// one, which only forbids more.
+const FENCE_SIGNING_ROOT: Root = Root::new(*b"cassowary fence, not a signature");
 
 #[derive(Debug, thiserror::Error)]
 pub enum InterchangeError {
     #[error("it is not an EIP-3076 interchange file: {0}")]
     Json(#[from] serde_json::Error),
+    #[error("it is UTF-16 text; save it in the encoding UTF-8")]
+    Utf16,
     #[error("interchange_format_version is {0}, expected {FORMAT_VERSION}")]
     Version(u64),
     #[error("genesis_validators_root is {found}, but the network's is {expected}")]
@@ -30,6 +35,9 @@ pub struct KeyHistory {
     pub block_slot: Option<Slot>,
     /// The highest source and the highest target, which can be of different votes.
     pub vote_epochs: Option<(Epoch, Epoch)>,
+    /// The highest source of a vote that the exporter's record can lack. Unlike the source of `vote_epochs`, no chain
+    /// need have justified it.
+    pub fence_source_epoch: Option<Epoch>,
 }
 
 impl KeyHistory {
@@ -39,7 +47,21 @@ impl KeyHistory {
         Self {
             block_slot: self.block_slot.max(other.block_slot),
             vote_epochs: votes.reduce(|left, right| (left.0.max(right.0), left.1.max(right.1))),
+            fence_source_epoch: self.fence_source_epoch.max(other.fence_source_epoch),
         }
+    }
+
+    /// Returns the highest source and the highest target that are possible, which includes the fence.
+    pub fn get_possible_vote_epochs(self) -> Option<(Epoch, Epoch)> {
+        let fence = self.fence_source_epoch.map(|source_epoch| (source_epoch, 0));
+        self.merge(Self { vote_epochs: fence, ..self }).vote_epochs
+    }
+
+    /// Returns the first epoch for which the history does not show where the key has been, or `None` if it shows
+    /// nothing: a fence without a later vote states that the exporter did not know.
+    pub fn get_end_epoch(self) -> Option<Epoch> {
+        let (source_epoch, target_epoch) = self.vote_epochs?;
+        (self.fence_source_epoch < Some(source_epoch)).then(|| target_epoch.saturating_add(1))
     }
 }
 
@@ -62,18 +84,36 @@ struct SignedVote {
     source_epoch: Epoch,
     #[serde(with = "quoted_u64")]
     target_epoch: Epoch,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signing_root: Option<Root>,
 }
 
 impl From<SignedBlock> for KeyHistory {
     fn from(block: SignedBlock) -> Self {
-        Self { block_slot: Some(block.slot), vote_epochs: None }
+        Self { block_slot: Some(block.slot), ..Self::default() }
     }
 }
 
 impl From<SignedVote> for KeyHistory {
     fn from(vote: SignedVote) -> Self {
-        Self { block_slot: None, vote_epochs: Some((vote.source_epoch, vote.target_epoch)) }
+        let is_fence = vote.signing_root == Some(FENCE_SIGNING_ROOT);
+        Self {
+            block_slot: None,
+            vote_epochs: Some((if is_fence { 0 } else { vote.source_epoch }, vote.target_epoch)),
+            fence_source_epoch: is_fence.then_some(vote.source_epoch),
+        }
     }
+}
+
+fn list_votes(history: KeyHistory) -> Vec<SignedVote> {
+    let (source_epoch, target_epoch) = history.vote_epochs.unzip();
+    let target_epoch = target_epoch.unwrap_or(0);
+    [(source_epoch, None), (history.fence_source_epoch, Some(FENCE_SIGNING_ROOT))]
+        .into_iter()
+        .filter_map(|(source_epoch, signing_root)| {
+            Some(SignedVote { source_epoch: source_epoch?, target_epoch, signing_root })
+        })
+        .collect()
 }
 
 /// A list of `Item`, which is merged as it is read. A complete history then needs no memory.
@@ -126,6 +166,9 @@ impl Interchange {
     ) -> Result<Self, InterchangeError> {
         let mut prefix = Vec::new();
         reader.by_ref().take(3).read_to_end(&mut prefix).map_err(serde_json::Error::io)?;
+        if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = prefix[..] {
+            return Err(InterchangeError::Utf16);
+        }
         let prefix = prefix.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&prefix);
         let file: InterchangeFile<MergedList<SignedBlock>, MergedList<SignedVote>> =
             serde_json::from_reader(prefix.chain(reader))?;
@@ -146,10 +189,7 @@ impl Interchange {
         let create_entry = |(pubkey, history): (PublicKey, KeyHistory)| KeyEntry {
             pubkey,
             signed_blocks: Vec::from_iter(history.block_slot.map(|slot| SignedBlock { slot })),
-            signed_attestations: Vec::from_iter(
-                (history.vote_epochs)
-                    .map(|(source_epoch, target_epoch)| SignedVote { source_epoch, target_epoch }),
-            ),
+            signed_attestations: list_votes(history),
         };
         let file = InterchangeFile {
             metadata: Metadata {
@@ -211,7 +251,11 @@ mod tests {
         };
         let entries = [create_entry(["70", "8"], "3", "9"), create_entry(["9", "10"], "5", "6")];
         let interchange = read_file(&create_file(json!(entries))).unwrap();
-        let expected = KeyHistory { block_slot: Some(70), vote_epochs: Some((5, 9)) };
+        let expected = KeyHistory {
+            block_slot: Some(70),
+            vote_epochs: Some((5, 9)),
+            fence_source_epoch: None,
+        };
         assert_eq!(Vec::from_iter(interchange.iter()), [(KEY, expected)]);
         let text = interchange.to_json(NETWORK);
         assert_eq!(Interchange::read(text.as_bytes(), NETWORK).unwrap(), interchange);
@@ -224,6 +268,28 @@ mod tests {
         assert_eq!(interchange.get_history(&KEY), Some(KeyHistory::default()));
         let error = read_file(&create_file(json!([{"pubkey": KEY, "signed_blocks": []}])));
         assert!(error.unwrap_err().contains("missing field `signed_attestations`"));
+    }
+
+    #[test]
+    fn a_fence_is_read_as_a_fence_and_is_a_vote_without_its_signing_root() {
+        let history =
+            KeyHistory { block_slot: None, vote_epochs: Some((2, 9)), fence_source_epoch: Some(8) };
+        let text = Interchange::from_iter([(KEY, history)]).to_json(NETWORK);
+        let read_history =
+            |text: &str| Interchange::read(text.as_bytes(), NETWORK).unwrap().get_history(&KEY);
+        assert_eq!(read_history(&text), Some(history));
+        let foreign_history = read_history(&text.replace("signing_root", "unknown")).unwrap();
+        assert_eq!(foreign_history.vote_epochs, Some((8, 9)));
+    }
+
+    #[test]
+    fn utf16_is_named() {
+        let text = format!("\u{feff}{}", create_file(json!([])));
+        for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+            let bytes = Vec::from_iter(text.encode_utf16().flat_map(to_bytes));
+            let error = Interchange::read(&bytes[..], NETWORK).unwrap_err();
+            assert!(error.to_string().contains("UTF-16"), "{error}");
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use cassowary_storage::{KeyFile, KeyStore, KeysError, VALIDATOR_KEYS_FILE};
+use cassowary_storage::{CheckedKeys, KeyFile, KeyStore, KeysError, VALIDATOR_KEYS_FILE};
 use serde::{Deserialize, Serialize};
 
 use crate::state_file::{read_state_file, write_state_file};
@@ -43,19 +43,26 @@ fn find_intended_directory(keys_directory: &Path) -> Option<PathBuf> {
         .find(|directory| directory.join(VALIDATOR_KEYS_FILE).exists())
 }
 
-pub fn open_keys_directory(
-    options: &NodeOptions,
-    environment: &Environment,
-) -> Result<(KeyStore, KeyFile), NodeError> {
-    let NodeOptions { config, data_directory, keys_directory, keys_password, .. } = options;
+/// Returns the note of this run, and that of the data directory's last one.
+fn read_notes(options: &NodeOptions) -> Result<(Note, Option<Note>), NodeError> {
     let note = Note {
-        data_directory: data_directory.canonicalize()?,
-        keys_directory: std::path::absolute(keys_directory)?,
+        data_directory: options.data_directory.canonicalize()?,
+        keys_directory: std::path::absolute(&options.keys_directory)?,
     };
-    let note_path = data_directory.join(NOTE_FILE);
+    let note_path = options.data_directory.join(NOTE_FILE);
     // The note only finds mistakes, so a damaged one does not stop the node.
     let last_note = (read_state_file::<Note>(&note_path, NOTE_FORMAT_VERSION).ok().flatten())
         .filter(|last_note| last_note.data_directory == note.data_directory);
+    Ok((note, last_note))
+}
+
+/// Locks and checks the keys directory, and changes none of its data.
+pub fn check_keys_directory(
+    options: &NodeOptions,
+    environment: &Environment,
+) -> Result<CheckedKeys, NodeError> {
+    let NodeOptions { config, data_directory, keys_directory, keys_password, .. } = options;
+    let (_, last_note) = read_notes(options)?;
     let key_file = KeyFile::open(keys_directory, config, keys_password.as_ref())?;
     if !key_file.exists() {
         let key_file = key_file.get_path().into();
@@ -65,7 +72,7 @@ pub fn open_keys_directory(
             return Err(NodeError::KeysDirectoryChanged {
                 key_file,
                 last_directory: last_directory.clone(),
-                note: note_path,
+                note: data_directory.join(NOTE_FILE),
             });
         }
         if keys_password.is_some() && options.keymanager.is_none() {
@@ -83,7 +90,20 @@ pub fn open_keys_directory(
         tracing::warn!("--keys-dir {path} does not exist; creating it, without validators");
     }
     let disk = environment.open_disk(keys_directory).map_err(KeysError::from)?;
-    let keys = KeyStore::open_locked_directory(disk, &key_file, config)?;
+    let keys = CheckedKeys::open(disk, key_file, config, None)?;
+    if options.signer.is_some() && !keys.get_validators().is_empty() {
+        return Err(NodeError::KeysBesideSigner(keys_directory.clone()));
+    }
+    Ok(keys)
+}
+
+/// Migrates the directory of `keys` if needed, and notes it in the data directory.
+pub fn open_keys_directory(
+    options: &NodeOptions,
+    keys: CheckedKeys,
+) -> Result<KeyStore, NodeError> {
+    let (keys, (note, last_note)) = (keys.into_store()?, read_notes(options)?);
+    let note_path = options.data_directory.join(NOTE_FILE);
     let result = match (keys.validators.is_empty() && options.keymanager.is_none(), last_note) {
         (true, Some(_)) => std::fs::remove_file(&note_path),
         (false, last_note) if last_note.as_ref() != Some(&note) => {
@@ -93,5 +113,5 @@ pub fn open_keys_directory(
     };
     // A full disk must not stop the start that frees space.
     _ = result.inspect_err(|error| tracing::warn!(%error, "cannot update {}", note_path.display()));
-    Ok((keys, key_file))
+    Ok(keys)
 }

@@ -28,7 +28,7 @@ use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores, LocalSt
 use crate::join::Join;
 use crate::key_hints::start_key_hints;
 use crate::keymanager::start_keymanager;
-use crate::keys_directory::open_keys_directory;
+use crate::keys_directory::{check_keys_directory, open_keys_directory};
 use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
 use crate::rules::{adopt_schedule, read_trusted_epoch, record_trust};
@@ -219,12 +219,11 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     prioritize_head_threads();
     let metrics = PrometheusBuilder::new().install_recorder()?;
     let mut stores = open_stores(&options, &environment)?;
-    let (keys, key_file) = open_keys_directory(&options, &environment)?;
-    if options.signer.is_some() && !keys.validators.is_empty() {
-        return Err(NodeError::KeysBesideSigner(options.keys_directory));
-    }
+    let keys = check_keys_directory(&options, &environment)?;
+    let key_file = keys.get_key_file().clone();
     let signer_tasks = start_keymanager(options.keymanager.as_ref(), &config, key_file)?;
     adopt_schedule(&options, &stores.chain, keys.get_finality_floor())?;
+    let keys = open_keys_directory(&options, keys)?;
     let history_reader = stores.history.get_reader();
     stores.chain =
         recover_finality(&config, stores.chain, keys.get_finality_floor(), &history_reader)?;

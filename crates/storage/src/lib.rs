@@ -24,8 +24,8 @@ pub use disk::{
 pub use error::StorageError;
 pub use history::*;
 pub use keys::{
-    BootClock, BootTime, CONSENT_FILE, FutureHistory, KeyEntry, KeyFile, KeyImport, KeyState,
-    KeyStore, KeysError, LastCurrent, Machine, ManualBootClock, NodeRecord, ReportFence,
+    BootClock, BootTime, CONSENT_FILE, CheckedKeys, FutureHistory, KeyEntry, KeyFile, KeyImport,
+    KeyState, KeyStore, KeysError, LastCurrent, Machine, ManualBootClock, NodeRecord, ReportFence,
     SlashingProtection, VALIDATOR_KEYS_FILE, ValidatorKey, VoteBounds, check_history_time,
     create_marker_directory, get_max_source_epoch, json_file, write_consent,
 };

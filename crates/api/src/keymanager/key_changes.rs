@@ -73,12 +73,13 @@ async fn edit_key_file(
 }
 
 impl Keymanager {
-    /// Decrypts one keystore at a time, since each can need 256 MiB beside the running signer.
+    /// Decrypts one keystore at a time, since each can need 256 MiB beside the running signer. It also returns the
+    /// histories to store, which are all but those that an error names.
     fn decrypt_keystores(
         &self,
         request: ImportRequest,
         clock_slot: Slot,
-    ) -> ApiResult<Vec<Result<KeyImport, String>>> {
+    ) -> ApiResult<(Vec<Result<KeyImport, String>>, Interchange)> {
         let ImportRequest { keystores, passwords, slashing_protection } = request;
         if keystores.len() != passwords.len() {
             let (count, expected) = (passwords.len(), keystores.len());
@@ -91,6 +92,8 @@ impl Keymanager {
             .transpose()
             .map_err(|error| ApiError::BadRequest(format!("invalid slashing_protection: {error}")))?
             .unwrap_or_default();
+        let check_time = |history| check_history_time(history, clock_slot);
+        let mut refused_keys = HashSet::new();
         let (cache, mut report_time) = (KeyCache::default(), Instant::now());
         let decrypt_keystore = |(index, (text, password)): (usize, (&String, &String))| {
             if report_time.elapsed() >= PROGRESS_INTERVAL {
@@ -102,12 +105,20 @@ impl Keymanager {
                     it.decrypt(&Password::new(password), self.config.signature_scheme, &cache)
                 })
                 .map_err(|error| error.to_string())?;
-            let history = interchange.get_history(&public_key);
-            check_history_time(history.unwrap_or_default(), clock_slot)
-                .map_err(|it| it.to_string())?;
-            Ok(KeyImport { secret_key, public_key, history })
+            if let Some(Err(error)) = interchange.get_history(&public_key).map(check_time) {
+                refused_keys.insert(public_key);
+                return Err(error.to_string());
+            }
+            Ok(KeyImport { secret_key, public_key })
         };
-        Ok(keystores.iter().zip(&passwords).enumerate().map(decrypt_keystore).collect())
+        let results = keystores.iter().zip(&passwords).enumerate().map(decrypt_keystore).collect();
+        let histories = interchange.iter().filter(|(key, _)| !refused_keys.contains(key));
+        let histories = histories.map(|(key, history)| {
+            check_time(history).map(|()| (key, history)).map_err(|error| {
+                ApiError::BadRequest(format!("invalid slashing_protection of {}: {error}", key.0))
+            })
+        });
+        Ok((results, histories.collect::<ApiResult<_>>()?))
     }
 
     async fn import_keystores(self: Arc<Self>, request: ImportRequest) -> ApiResult<Value> {
@@ -116,13 +127,14 @@ impl Keymanager {
         let clock_slot =
             self.read_signer(|signer, now| signer.get_config().get_slot_at(now)).await?;
         let keymanager = Arc::clone(&self);
-        let results =
+        let (results, histories) =
             run_blocking(move || keymanager.decrypt_keystores(request, clock_slot)).await??;
         drop(decryption_guard);
 
         let key_file = self.key_file.lock().await;
         let imports = Vec::from_iter(results.iter().flatten().cloned());
-        let are_new = self.run_task(move |signer, now| signer.import_keys(&imports, now)).await?;
+        let are_new =
+            self.run_task(move |signer, now| signer.import_keys(&imports, &histories, now)).await?;
         let new_imports = results.iter().flatten().zip(&are_new).filter(|it| *it.1).map(|it| it.0);
         let secret_keys = new_imports.clone().map(|it| it.secret_key.clone()).collect();
         let write_result = edit_key_file(&key_file, Vec::new(), secret_keys).await?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use cassowary_node::signer::{SignerOptions, SignerToken, run_signer};
-use cassowary_storage::{KeyFile, KeyStore, OsDisk};
+use cassowary_storage::{CheckedKeys, KeyFile, OsDisk};
 use cassowary_types::NetworkConfig;
 
 use super::keymanager::KeymanagerArguments;
@@ -57,13 +57,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         OsDisk::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;
     let key_file =
         KeyFile::open(directory, &config, arguments.keys_password.read_password()?.as_ref())?;
-    let keys = KeyStore::open_locked_directory(Arc::new(disk), &key_file, &config)?;
+    let keys = CheckedKeys::open(Arc::new(disk), key_file.clone(), &config, None)?;
     let keymanager = arguments.keymanager.into_options();
     ensure!(
-        !keys.validators.is_empty() || keymanager.is_some(),
+        !keys.get_validators().is_empty() || keymanager.is_some(),
         "--keys-dir {} has no validator key",
         directory.display()
     );
+    let keys = keys.into_store()?;
     let options = SignerOptions {
         config,
         listen_address: arguments.listen,

@@ -5,9 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use cassowary_keystore::{Kdf, Keystore, Password};
+use cassowary_keystore::{Interchange, Kdf, KeyHistory, Keystore, Password};
 use cassowary_storage::KeyFile;
-use cassowary_types::{NetworkConfig, PublicKey, SecretKey};
+use cassowary_types::{NetworkConfig, PublicKey, SecretKey, get_epoch, read_system_time};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -186,5 +186,30 @@ async fn refused_requests_and_failed_writes_change_no_key() {
         assert_eq!(node.count_keys().await, key_count);
         fs::remove_dir(&staging_path).unwrap();
         assert_eq!(node.change_keys(method, body).await.0, json!([status]));
+    }
+}
+
+#[tokio::test]
+async fn an_import_stores_every_history_of_its_request() {
+    let workspace = Workspace::create().await;
+    let (public_key, _, keystore) = create_keystore(&workspace);
+    let config = NetworkConfig::load(&workspace.get_path("net/network.toml")).unwrap();
+    let node = Holder::start(&workspace, "node", "net/keys/node-0", "--data-dir data").await;
+    let target_epoch = get_epoch(config.get_slot_at(read_system_time())) + 4;
+    let history = KeyHistory { vote_epochs: Some((0, target_epoch)), ..KeyHistory::default() };
+    // The node has the first key, and the request has no keystore of the second.
+    let pubkeys = [public_key, PublicKey([1; 48].into())];
+    let histories = Interchange::from_iter(pubkeys.map(|key| (key, history)));
+    let import = json!({
+        "keystores": [keystore],
+        "passwords": ["secret"],
+        "slashing_protection": histories.to_json(config.genesis_validators_root),
+    });
+    assert_eq!(node.change_keys(Method::POST, import).await.0, json!(["duplicate"]));
+    let (_, deletion) = node.change_keys(Method::DELETE, json!({ "pubkeys": pubkeys })).await;
+    let text = deletion["slashing_protection"].as_str().unwrap();
+    let histories = Interchange::read(text.as_bytes(), config.genesis_validators_root).unwrap();
+    for key in pubkeys {
+        assert!(histories.get_history(&key).unwrap().vote_epochs.unwrap().1 >= target_epoch);
     }
 }

@@ -1,6 +1,8 @@
 //! Keys directories that are encrypted, or that lack the validators which the operator expects.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use crate::fixture::Workspace;
 
@@ -94,4 +96,35 @@ async fn encrypted_keys_need_their_password_and_decrypt_to_the_same_file() {
     node.process.kill().await.unwrap();
     workspace.run_to_success(&decrypt).await;
     assert_eq!(read_key_file(), clear_text);
+}
+
+#[tokio::test]
+async fn offline_commands_and_a_refused_start_leave_a_directory_of_release_0_5_3_unchanged() {
+    let workspace = Workspace::create().await;
+    let fixture =
+        include_bytes!("../../../protocol/tests/fixtures/release-0.4.0-and-0.5.3-keys.tar.zst");
+    let archive = zstd::Decoder::new(&fixture[..]).unwrap();
+    tar::Archive::new(archive).unpack(workspace.get_path("old")).unwrap();
+    fs::write(workspace.get_path("secret"), [b'a'; 32]).unwrap();
+    fs::set_permissions(workspace.get_path("secret"), fs::Permissions::from_mode(0o600)).unwrap();
+    let read_files = || {
+        let entries = fs::read_dir(workspace.get_path("old/0.5.3/keys/node-0")).unwrap();
+        let files = entries.flatten().map(|it| (it.file_name(), fs::read(it.path()).unwrap()));
+        BTreeMap::from_iter(files.filter(|(_, bytes)| !bytes.is_empty()))
+    };
+    let original_files = read_files();
+    let directory = "--network old/0.5.3/network.toml --keys-dir old/0.5.3/keys/node-0";
+    let backup = "--keystores out --password-file secret";
+    workspace.run_to_success(&format!("keys export {backup} {directory}")).await;
+    let node = "node --data-dir data --signer 127.0.0.1:1 --signer-token-file secret";
+    for (command, expected) in [
+        ("keys export --interchange history.json", "release 0.5.3 or earlier"),
+        (&format!("keys import {backup}"), "release 0.5.3 or earlier"),
+        ("keys encrypt --new-password-file secret", "release 0.5.3 or earlier"),
+        (node, "--signer"),
+    ] {
+        let log = workspace.run_to_failure(&format!("{command} {directory}")).await;
+        assert!(log.contains(expected), "{command}: {log}");
+        assert!(read_files() == original_files, "{command}");
+    }
 }

@@ -1,5 +1,6 @@
 //! `keys import` and `keys export`.
 
+use std::collections::HashSet;
 use std::fs;
 
 use cassowary_keystore::{Interchange, KeyHistory};
@@ -32,28 +33,91 @@ fn list_keys(
     keys
 }
 
+/// Returns the keys of the directory `name` that can ever sign without a further import.
+fn list_usable_keys(workspace: &Workspace, name: &str, config: &NetworkConfig) -> Vec<PublicKey> {
+    let states = [KeyState::Added, KeyState::Imported, KeyState::Active];
+    states.into_iter().flat_map(|state| list_keys(workspace, name, config, state)).collect()
+}
+
 #[tokio::test]
 async fn keys_move_with_their_histories_and_a_rerun_changes_nothing() {
     let (workspace, config) = create_workspace().await;
     let list_source_keys = |state| list_keys(&workspace, "net/keys/node-0", &config, state);
     let keys = list_source_keys(KeyState::Active);
-    let selection = format!("--public-key {},{}", keys[0].0, keys[1].0);
-    workspace.run_to_success(&format!("keys export {SOURCE} {FILES} {selection}")).await;
-    assert_eq!(
-        list_source_keys(KeyState::Added),
-        keys[..2],
-        "they are observed before they sign again"
-    );
-    let export = format!("keys export {SOURCE} {FILES} --remove --public-key {}", keys[2].0);
+    let export = format!("keys export {SOURCE} --interchange only.json --public-key {}", keys[2].0);
     workspace.run_to_success(&export).await;
+    assert_eq!(list_source_keys(KeyState::Added), [keys[2]], "it is observed before it signs");
+    let export = format!("keys export {SOURCE} {FILES} --public-key {},{}", keys[0].0, keys[1].0);
+    workspace.run_to_success(&export).await;
+    assert_eq!(list_source_keys(KeyState::Exported), keys[..2]);
+    workspace.run_to_success(&format!("{export} --remove")).await;
+    assert_eq!(list_source_keys(KeyState::Exported), []);
     assert_eq!(list_source_keys(KeyState::Active), keys[3..]);
     assert!(workspace.run_to_failure(&export).await.contains("lacks --public-key"));
 
-    for expected in ["imported 3 keys and 3 signing histories", "imported 0 keys"] {
+    for expected in ["imported 2 keys and 2 signing histories", "imported 0 keys"] {
         let output = workspace.run_to_success(&format!("keys import {TARGET} {FILES}")).await;
         assert!(output.contains(expected), "{output}");
-        assert_eq!(list_keys(&workspace, "target", &config, KeyState::Imported), keys[..3]);
+        assert_eq!(list_usable_keys(&workspace, "target", &config), keys[..2]);
     }
+}
+
+/// It runs every command, whatever the earlier ones have answered, as a pasted script does.
+#[tokio::test]
+async fn no_use_of_the_files_of_a_move_puts_a_key_in_two_directories() {
+    let (workspace, config) = create_workspace().await;
+    let names = ["net/keys/node-0", "second", "third"];
+    let keys = list_usable_keys(&workspace, names[0], &config);
+    let [first_key, other_key] = [0, 1].map(|index| format!("--public-key {}", keys[index].0));
+    let other_files = FILES.replace("out", "other");
+    for (command, index, options, expected_error) in [
+        ("export", 0, format!("{FILES} {first_key}"), ""),
+        ("import", 1, FILES.into(), ""),
+        ("import", 0, FILES.into(), "has already been imported"),
+        ("export", 0, format!("{FILES} --remove {first_key}"), ""),
+        ("export", 0, format!("{FILES} --remove {other_key}"), "use a new directory"),
+        ("import", 2, FILES.into(), "has already been imported"),
+        ("export", 0, "--keystores out --password-file password".into(), "files of a move"),
+        ("export", 1, format!("{FILES} --remove"), ""),
+        ("import", 2, FILES.into(), ""),
+        ("export", 2, format!("{other_files} --remove"), ""),
+        ("import", 0, other_files.clone(), ""),
+        ("import", 2, FILES.into(), "has already been imported"),
+    ] {
+        let line = format!(
+            "keys {command} --network net/network.toml --keys-dir {} {options}",
+            names[index]
+        );
+        if expected_error.is_empty() {
+            workspace.run_to_success(&line).await;
+        } else {
+            let log = workspace.run_to_failure(&line).await;
+            assert!(log.contains(expected_error), "{line}: {log}");
+        }
+        let usable_keys = names.map(|name| list_usable_keys(&workspace, name, &config)).concat();
+        assert_eq!(HashSet::<_>::from_iter(&usable_keys).len(), usable_keys.len(), "{line}");
+    }
+    assert_eq!(list_usable_keys(&workspace, names[0], &config).len(), keys.len());
+}
+
+#[tokio::test]
+async fn a_directory_that_has_lost_its_key_file_takes_only_an_import_of_all_its_keys() {
+    let (workspace, config) = create_workspace().await;
+    let keys = list_usable_keys(&workspace, "net/keys/node-0", &config);
+    let backup = "--password-file password --keystores out";
+    workspace.run_to_success(&format!("keys export {SOURCE} {backup}")).await;
+    fs::remove_file(workspace.get_path("net/keys/node-0/validator_keys.json")).unwrap();
+    // A refused start does not make the record forget the keys.
+    KeyStore::open_directory(&workspace.get_path("net/keys/node-0"), &config).unwrap_err();
+    let import = format!("keys import {SOURCE} {backup}");
+    let log = workspace.run_to_failure(&format!("{import}/keystore-{}.json", keys[0].0)).await;
+    assert!(log.contains("the signing record beside it lists validators"), "{log}");
+
+    // Notepad saves a file under such a name.
+    let path = workspace.get_path(&format!("out/keystore-{}.json", keys[0].0));
+    fs::rename(&path, path.with_added_extension("txt")).unwrap();
+    workspace.run_to_success(&import).await;
+    assert_eq!(list_keys(&workspace, "net/keys/node-0", &config, KeyState::Added), keys);
 }
 
 #[tokio::test]
@@ -61,7 +125,7 @@ async fn bad_input_is_named_and_imports_no_key() {
     let (workspace, config) = create_workspace().await;
     workspace.run_to_success(&format!("keys export {SOURCE} {FILES}")).await;
     let write_file = |name: &str, text: &str| fs::write(workspace.get_path(name), text).unwrap();
-    let history = KeyHistory { block_slot: Some(1 << 40), vote_epochs: None };
+    let history = KeyHistory { block_slot: Some(1 << 40), ..KeyHistory::default() };
     let interchange = Interchange::from_iter([(PublicKey::default(), history)]);
     write_file("future.json", &interchange.to_json(config.genesis_validators_root));
     write_file("foreign.json", &interchange.to_json(Default::default()));

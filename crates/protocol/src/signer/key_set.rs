@@ -58,17 +58,21 @@ fn has_state(keys: &SlashingProtection, index: ValidatorIndex, state: KeyState) 
 }
 
 impl Signer {
-    /// Adds those of `imports` that the signer lacks, durably, and returns for each whether it has. A key with a
-    /// history signs from the next epoch, and any other after two whole epochs.
+    /// Stores all `histories` and those of `imports` that the signer lacks, and returns for each whether it is new. A key
+    /// with a recent history signs from the next epoch, and any other after two whole epochs.
     pub fn import_keys(
         &mut self,
         imports: &[KeyImport],
+        histories: &Interchange,
         now: Timestamp,
     ) -> Result<Vec<bool>, StorageError> {
         let (had_keys, slot) = (!self.keys.is_empty(), self.config.get_slot_at(now));
-        let are_new = self.keys.import_keys(imports);
+        let are_new = self.keys.import_keys(imports, histories, slot);
+        let keys_with_history: HashSet<_> =
+            self.keys.iter_keys_in_state(KeyState::Imported).collect();
         for (import, _) in imports.iter().zip(&are_new).filter(|(_, is_new)| **is_new) {
-            let origin = Origin::Import { slot, has_history: import.history.is_some() };
+            let has_history = keys_with_history.contains(&import.public_key);
+            let origin = Origin::Import { slot, has_history };
             self.origins.imports.insert(import.public_key, origin);
         }
         // A permit sets no fence in a record without keys.

@@ -145,6 +145,7 @@ impl Signer {
         if self.keys.is_empty() {
             return Ok(());
         }
+        self.keys.expire_histories(get_epoch(permit.answer_slot));
         // Under a slow clock, the previous process looks like a duplicate. After a correction the node
         // therefore observes those keys again, as after a restart.
         let states = [KeyState::Duplicate, KeyState::Added, KeyState::Observed];
@@ -275,6 +276,7 @@ impl Signer {
         Some(match bounds.state {
             _ if self.permit.is_none() => NotSigningReason::NodeNotCurrent,
             KeyState::Duplicate => self.duplicate_reason?,
+            KeyState::Exported => NotSigningReason::Exported,
             _ if bounds.fence_source_epoch > source_epoch => {
                 NotSigningReason::Fence { source_epoch: bounds.fence_source_epoch }
             }

@@ -53,6 +53,11 @@ pub enum NotSigningReason {
     SignerSchedule,
     #[error("the signer's validator_keys.json gives keys other indices than the registry does")]
     KeyMismatch,
+    #[error(
+        "`cassowary keys export` has written the keys with their histories for another directory; remove them \
+         here, or import them here again if they run nowhere else"
+    )]
+    Exported,
     #[error("the node is not current")]
     NodeNotCurrent,
     #[error(
@@ -99,6 +104,7 @@ impl NotSigningReason {
             Self::SignerClock => "signer_clock",
             Self::SignerSchedule => "signer_upgrades",
             Self::KeyMismatch => "key_mismatch",
+            Self::Exported => "exported",
             Self::NodeNotCurrent => "node_not_current",
             Self::NoSigningRecord { .. } => "no_signing_record",
             Self::FutureTarget { .. } => "future_target",

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use cassowary_keystore::Interchange;
+use cassowary_keystore::{Interchange, KeyHistory};
 use cassowary_storage::{KeyImport, KeyStore, ValidatorKey};
 use cassowary_types::{Epoch, PublicKey, get_epoch};
 
@@ -31,11 +31,11 @@ fn import_keys(
 ) {
     let create_import = |key: &ValidatorKey| {
         let (secret_key, public_key) = (key.secret_key.clone(), derive_public_key(network, key));
-        KeyImport { secret_key, public_key, history: histories.get_history(&public_key) }
+        KeyImport { secret_key, public_key }
     };
     let imports = Vec::from_iter(keys.iter().map(create_import));
     let (signer, now) = network.get_signer(index);
-    assert!(!signer.import_keys(&imports, now).unwrap().contains(&false));
+    assert!(!signer.import_keys(&imports, histories, now).unwrap().contains(&false));
     let votes = network.hosts.iter().flat_map(|host| host.votes.clone()).collect();
     let host = &mut network.hosts[index];
     host.keys.extend_from_slice(keys);
@@ -110,7 +110,28 @@ fn stale_history_permits_no_second_vote_in_the_epoch() {
     import_keys(&mut network, 1, &keys, &stale_histories);
     network.run_steps(1);
     let bounds = network.get_signer(1).0.get_keys().get_vote_bounds(keys[0].index).unwrap();
-    assert_eq!((bounds.min_source_epoch, bounds.min_target_epoch), (4, get_epoch(180) + 1));
+    assert!(bounds.min_source_epoch == 4 && bounds.min_target_epoch > get_epoch(180));
+    // The harness fails on a vote that conflicts with one of host 0.
+    network.run_slots(110);
+    assert_eq!(count_included_votes(&network, &keys, 8), keys.len());
+}
+
+#[test]
+fn key_with_an_old_history_signs_nothing_beside_the_node_that_has_it() {
+    let mut network = Network::new(&[50, 50, 0]);
+    network.run_slots(100);
+    let keys = network.hosts[0].keys[..1].to_vec();
+    let histories = remove_keys(&mut network, 0, &keys);
+    import_keys(&mut network, 1, &keys, &histories);
+    // Host 2 would not see the key before the next epoch.
+    network.run_slots(123);
+    network.run_steps(11);
+    import_keys(&mut network, 2, &keys, &histories);
+    network.run_slots(2);
+    assert!(!network.get_signer(2).0.get_keys().may_sign(keys[0].index));
+    assert_eq!(count_duplicates(&network, 1), 0);
+    network.run_slots(40);
+    assert_eq!([1, 2].map(|index| count_duplicates(&network, index)), [0, 1]);
 }
 
 #[test]
@@ -121,8 +142,8 @@ fn import_whose_source_still_runs_stops_as_a_whole_and_alone() {
     let state = network.get_snapshot(0).head_state.clone();
     let seats = state.get_sync_committee_indices(111).unwrap();
     let keys = Vec::from_iter(keys.into_iter().filter(|key| !seats.contains(&key.index)));
-    let histories =
-        keys.iter().map(|key| (derive_public_key(&network, key), Default::default())).collect();
+    let history = KeyHistory { vote_epochs: Some((0, 2)), ..KeyHistory::default() };
+    let histories = keys.iter().map(|key| (derive_public_key(&network, key), history)).collect();
     import_keys(&mut network, 1, &keys, &histories);
     network.run_slots(17);
     assert_eq!([0, 1].map(|index| count_duplicates(&network, index)), [0, keys.len()]);

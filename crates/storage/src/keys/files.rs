@@ -14,7 +14,7 @@ const MAX_SEARCH_DEPTH: usize = 2;
 const MAX_SEARCHED_ENTRY_COUNT: usize = 256;
 
 /// Returns what the operator should do about a file `name` that is `depth` directories below a keys directory.
-fn find_remedy(name: &str, depth: usize) -> Option<&'static str> {
+fn find_remedy(name: &str, depth: usize, is_import: bool) -> Option<&'static str> {
     let name = name.to_lowercase().replace('-', "_");
     match name.as_str() {
         VALIDATOR_KEYS_FILE if depth > 0 => Some("pass that file's directory as --keys-dir"),
@@ -25,24 +25,32 @@ fn find_remedy(name: &str, depth: usize) -> Option<&'static str> {
         _ if name.starts_with("validator_key") && depth == 0 => {
             Some("rename that file, or move it out of the directory")
         }
-        _ if name.contains("keystore") => Some("run `cassowary keys import`"),
+        _ if name.contains("keystore") && !is_import => Some("run `cassowary keys import`"),
         _ => None,
     }
 }
 
-fn find_unusable_keys(directory: &Path, depth: usize) -> Option<(PathBuf, &'static str)> {
+fn find_unusable_keys(
+    directory: &Path,
+    depth: usize,
+    is_import: bool,
+) -> Option<(PathBuf, &'static str)> {
     let entries = fs::read_dir(directory).ok()?.flatten().take(MAX_SEARCHED_ENTRY_COUNT);
-    let find_in_entry = |path: PathBuf| match path.is_dir() {
-        true => (depth < MAX_SEARCH_DEPTH).then(|| find_unusable_keys(&path, depth + 1))?,
-        false => find_remedy(&path.file_name()?.to_string_lossy(), depth).map(|it| (path, it)),
-    };
+    let find_in_entry =
+        |path: PathBuf| match path.is_dir() {
+            true => (depth < MAX_SEARCH_DEPTH)
+                .then(|| find_unusable_keys(&path, depth + 1, is_import))?,
+            false => find_remedy(&path.file_name()?.to_string_lossy(), depth, is_import)
+                .map(|it| (path, it)),
+        };
     entries.filter_map(|entry| find_in_entry(entry.path())).min()
 }
 
-/// Fails if `directory` has no key file, but validator keys that a node would ignore.
-pub fn check_for_unusable_keys(directory: &Path) -> Result<(), KeysError> {
+/// Fails if `directory` has no key file, but validator keys that a node would ignore. With `is_import`, it may
+/// have keystores.
+pub fn check_for_unusable_keys(directory: &Path, is_import: bool) -> Result<(), KeysError> {
     let has_key_file = directory.join(VALIDATOR_KEYS_FILE).symlink_metadata().is_ok();
-    match (!has_key_file).then(|| find_unusable_keys(directory, 0)).flatten() {
+    match (!has_key_file).then(|| find_unusable_keys(directory, 0, is_import)).flatten() {
         Some((path, remedy)) => {
             Err(KeysError::UnusableKeys { directory: directory.into(), path, remedy })
         }

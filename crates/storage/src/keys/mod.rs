@@ -2,6 +2,7 @@
 //! it has reported, and the validators', of what they have signed. See `docs/protocol.md`.
 
 mod copies;
+mod directory;
 mod file_identity;
 mod files;
 pub mod json_file;
@@ -21,10 +22,10 @@ mod vote_bounds;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cassowary_types::{
-    Checkpoint, NetworkConfig, PublicKey, Root, SecretKey, Slot, ValidatorIndex,
-};
+use cassowary_types::{Checkpoint, NetworkConfig, PublicKey, SecretKey, Slot, ValidatorIndex};
 
+pub use self::directory::CheckedKeys;
+use self::directory::StoredRecords;
 pub use self::key_file::{KeyFile, VALIDATOR_KEYS_FILE};
 pub use self::key_set::{FutureHistory, KeyImport, check_history_time};
 pub use self::machine::{
@@ -33,7 +34,6 @@ pub use self::machine::{
 };
 pub use self::marker::LastCurrent;
 pub use self::node_record::{NodeRecord, ReportFence};
-use self::record_store::RecordStore;
 pub use self::slashing_protection::{SlashingProtection, get_max_source_epoch};
 pub use self::vote_bounds::{KeyState, VoteBounds};
 use crate::{Disk, OsDisk, StorageError};
@@ -76,8 +76,8 @@ pub enum KeysError {
     )]
     UnusableKeys { directory: PathBuf, path: PathBuf, remedy: &'static str },
     #[error(
-        "key file {0} is missing, but the signing record beside it lists validators; restore the file, or \
-         move signing_record.* out of the directory to run without validators"
+        "key file {0} is missing, but the signing record beside it lists validators; restore the file, \
+         import the keystores of all of them, or move signing_record.* out of the directory to run without validators"
     )]
     MissingKeyFile(PathBuf),
     #[error("the keys directory already holds validator keys or a signing record")]
@@ -208,39 +208,8 @@ impl KeyStore {
 
     /// Opens and locks a keys directory. An empty or absent one yields a node without validators.
     pub fn open_directory(path: &Path, config: &NetworkConfig) -> Result<Self, KeysError> {
-        let directory = Arc::new(OsDisk::open(path)?);
-        Self::open_locked_directory(directory, &KeyFile::open(path, config, None)?, config)
-    }
-
-    /// Like `open_directory`, for the `directory` of `key_file`, which the caller has opened. It fails if that file
-    /// is absent although the directory shows that it should have validators.
-    pub fn open_locked_directory(
-        directory: Arc<dyn Disk>,
-        key_file: &KeyFile,
-        config: &NetworkConfig,
-    ) -> Result<Self, KeysError> {
-        let path = key_file.get_directory();
-        files::check_for_unusable_keys(path)?;
-        let store = Self::open_with_keys(directory, path, config, key_file.read_keys()?)?;
-        match key_file.exists() || store.validators.store.table.bytes.is_empty() {
-            true => Ok(store),
-            false => Err(KeysError::MissingKeyFile(key_file.get_path().into())),
-        }
-    }
-
-    /// Opens the records of `directory`, which the caller has opened at `path`, for the `keys` of its key file.
-    pub fn open_with_keys(
-        directory: Arc<dyn Disk>,
-        path: &Path,
-        config: &NetworkConfig,
-        keys: Vec<KeyEntry>,
-    ) -> Result<Self, KeysError> {
-        json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
-        let machine = Machine::open(path, config.genesis_block_root);
-        let mut store = Self::open_records(&*directory, config, keys, &machine)?;
-        store.node.store.directory = Some(directory.clone());
-        store.validators.store.directory = Some(directory);
-        Ok(store)
+        let disk = Arc::new(OsDisk::open(path)?);
+        CheckedKeys::open(disk, KeyFile::open(path, config, None)?, config, None)?.into_store()
     }
 
     /// Opens the records and the node key on `disk` for `keys`, as after a reboot.
@@ -268,26 +237,7 @@ impl KeyStore {
         keys: Vec<KeyEntry>,
         machine: &Machine,
     ) -> Result<Self, KeysError> {
-        let genesis_root = config.genesis_block_root;
-        let (mut store, old_copy) =
-            RecordStore::open(disk, "signing_record", genesis_root, machine)?;
-        let mut node = NodeRecord::open(disk, genesis_root, machine)?;
-        // The floor is durable in the node's record before a write replaces the record that has it.
-        if let Some(copy) = &old_copy {
-            let floor = migration::migrate_record(&mut store, copy, &keys)?;
-            if floor.root != Root::ZERO {
-                node.raise_finality_floor(floor)?;
-            }
-        }
-        let mut validators = SlashingProtection::new(store, config.signature_scheme, keys)?;
-        if validators.store.has_record() {
-            // A reboot removes the marker that has made the keys suspect, and a removed key can return.
-            validators.commit_record()?;
-        }
-        if old_copy.is_some() {
-            disk.remove_file(migration::LAST_CURRENT_FILE)?;
-        }
-        Ok(Self { node, validators, node_key: files::read_or_create_node_key(disk)? })
+        StoredRecords::read(disk, config, keys, machine)?.into_store(disk)
     }
 
     /// Returns whether the node has no validator key, no record and no marker, and so has promised nothing.

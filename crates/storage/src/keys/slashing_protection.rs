@@ -231,7 +231,7 @@ impl SlashingProtection {
     }
 
     /// Applies `update` to each key that is in the directory, and returns whether any has changed.
-    fn update_groups(&mut self, update: impl Fn(VoteBounds) -> VoteBounds) -> bool {
+    pub(super) fn update_groups(&mut self, update: impl Fn(VoteBounds) -> VoteBounds) -> bool {
         let is_changed = self.store.record.vote_bounds.update_groups(|bounds| {
             if bounds.state == KeyState::Removed { bounds } else { update(bounds) }
         });
@@ -307,11 +307,13 @@ impl SlashingProtection {
     /// Returns whether there was one.
     pub fn end_fences(&mut self, find_source: impl Fn(VoteBounds) -> Option<Epoch>) -> bool {
         self.update_groups(|bounds| match find_source(bounds) {
-            Some(epoch) if bounds.state >= KeyState::Observed => VoteBounds {
-                is_suspect: false,
-                fence_source_epoch: 0,
-                ..bounds.raise_to(epoch.min(bounds.fence_source_epoch), 0)
-            },
+            Some(epoch) if matches!(bounds.state, KeyState::Observed | KeyState::Active) => {
+                VoteBounds {
+                    is_suspect: false,
+                    fence_source_epoch: 0,
+                    ..bounds.raise_to(epoch.min(bounds.fence_source_epoch), 0)
+                }
+            }
             _ => bounds,
         })
     }

@@ -28,11 +28,13 @@ pub enum KeyState {
     /// The key has no record of its earlier signatures, and no fence yet.
     #[default]
     Added,
-    /// The key has arrived with its signing history, and has no fence yet.
+    /// The key has arrived with a recent signing history, and has no fence yet.
     Imported,
     /// The key signs nothing before `min_target_epoch`, by when another process with it would have shown.
     Observed,
     Active,
+    /// The key has been exported with its history, for another directory. Only an import ends that.
+    Exported,
 }
 
 #[derive(

@@ -28,12 +28,11 @@ pub fn reimport_keys(host: &mut Host, has_history: bool, world: &mut World) -> R
         world.checker.signatures.check_history(
             key.index,
             history.block_slot,
-            history.vote_epochs,
+            history.get_possible_vote_epochs(),
         )?;
-        let history = has_history.then_some(history);
-        imports.push(KeyImport { secret_key: key.secret_key, public_key, history });
+        imports.push(KeyImport { secret_key: key.secret_key, public_key });
     }
-    signer.import_keys(&imports, now)?;
+    signer.import_keys(&imports, &if has_history { histories } else { Default::default() }, now)?;
     world.checker.signatures.activities[host.index].has_suspect_keys = true;
     world.network.counters.increment("key_imports");
     Ok(())

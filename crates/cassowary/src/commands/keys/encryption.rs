@@ -34,7 +34,7 @@ fn change_password(
     old_password: Option<Password>,
     new_password: Option<Password>,
 ) -> anyhow::Result<usize> {
-    let mut directory = LockedDirectory::open_existing(arguments, old_password.as_ref())?;
+    let (mut directory, _) = LockedDirectory::open(arguments, old_password.as_ref(), None)?;
     directory.key_file.set_password(new_password.as_ref());
     directory.write_keys()?;
     Ok(directory.keys.len())

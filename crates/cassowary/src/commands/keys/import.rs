@@ -11,11 +11,12 @@ use anyhow::{Context, ensure};
 use cassowary_keystore::{
     Interchange, KeyCache, Keystore, MAX_INTERCHANGE_BYTES, MAX_KEYSTORE_BYTES, Password,
 };
-use cassowary_storage::{KeyImport, check_history_time};
+use cassowary_storage::{KeyImport, KeyState, check_history_time};
 use cassowary_types::{NetworkConfig, read_system_time};
 use rayon::prelude::*;
 
 use super::DirectoryArguments;
+use super::destinations::{DESTINATIONS_FILE, Destination, MovedKeys};
 use super::directory::LockedDirectory;
 use crate::password_file::{KeysPassword, read_password_file, read_text_file};
 use crate::progress::{Progress, ProgressReader};
@@ -56,13 +57,13 @@ pub fn read_interchange(path: &Path, config: &NetworkConfig) -> anyhow::Result<I
 }
 
 /// Appends the keystore at `path`, or those below it, to `keystores`. `depth` is 0 for a path that the user has named.
-fn read_keystores(
+pub fn read_keystores(
     path: &Path,
     depth: usize,
     keystores: &mut Vec<(PathBuf, Keystore)>,
 ) -> anyhow::Result<()> {
     let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-    if depth > 0 && name.starts_with('.') {
+    if depth > 0 && (name.starts_with('.') || name == DESTINATIONS_FILE) {
         return Ok(());
     }
     if path.is_dir() && depth <= MAX_DIRECTORY_DEPTH {
@@ -72,7 +73,8 @@ fn read_keystores(
         paths.sort();
         return paths.iter().try_for_each(|path| read_keystores(path, depth + 1, keystores));
     }
-    if depth > 0 && !name.ends_with(".json") {
+    // Notepad appends `.txt`.
+    if depth > 0 && !name.ends_with(".json") && !name.ends_with(".json.txt") {
         return Ok(());
     }
     match read_text_file(path, MAX_KEYSTORE_BYTES).and_then(|text| Ok(Keystore::parse(&text)?)) {
@@ -99,7 +101,7 @@ fn decrypt_keystores(
             progress.count_item(keystore.decrypt(password, config.signature_scheme, &cache));
         let (secret_key, public_key) =
             result.with_context(|| format!("cannot decrypt keystore {}", path.display()))?;
-        Ok(KeyImport { secret_key, public_key, history: None })
+        Ok(KeyImport { secret_key, public_key })
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count.get()).build()?;
     pool.install(|| keystores.par_iter().map(decrypt_keystore).collect())
@@ -122,31 +124,44 @@ pub fn import_keys(arguments: Arguments) -> anyhow::Result<()> {
             .with_context(|| format!("cannot import the history of {}", public_key.0))?;
     }
 
-    let mut directory = LockedDirectory::open(&arguments.directory, keys_password.as_ref())?;
-    let mut record = directory.open_record()?;
-    let present_keys: HashSet<_> = record.iter_keys().map(|(key, ..)| key).collect();
+    let claimed_keys =
+        keystores.iter().filter_map(|(path, it)| Some((path, it.get_claimed_key()?)));
+    let arriving_keys = claimed_keys.clone().map(|(_, key)| key).collect();
+    let (mut directory, checked_keys) =
+        LockedDirectory::open(&arguments.directory, keys_password.as_ref(), Some(&arriving_keys))?;
+    let mut moved_keys = MovedKeys::open(claimed_keys)?;
+    let record = checked_keys.get_validators();
+    let mut present_keys: HashSet<_> = record.iter_keys().map(|(key, ..)| key).collect();
+    record.iter_keys_in_state(KeyState::Exported).for_each(|key| _ = present_keys.remove(&key));
     let keystore_count = keystores.len();
     keystores.retain(|(_, it)| it.get_claimed_key().is_none_or(|key| !present_keys.contains(&key)));
     let imports = password.map(|it| decrypt_keystores(&keystores, &it, &config, arguments.threads));
     let imports = imports.transpose()?.unwrap_or_default();
 
-    let are_new = record.import_keys(&imports);
-    record.import_histories(&interchange);
+    let store = directory.open_store(checked_keys)?;
+    let destination = Destination::new(&arguments.directory.keys_dir, &store)?;
+    moved_keys.check_unused(&destination, |key| !present_keys.contains(key))?;
+    moved_keys.record_destination(&destination, false)?;
+    let mut record = store.validators;
+    let are_new =
+        record.import_keys(&imports, &interchange, config.get_slot_at(read_system_time()));
     record.commit_record()?;
     let new_imports = Vec::from_iter(imports.iter().zip(are_new).filter(|it| it.1).map(|it| it.0));
+    directory.remove_keys(new_imports.iter().map(|it| &it.secret_key));
     directory.keys.extend(new_imports.iter().map(|it| (None, it.secret_key.clone())));
     directory.write_keys()?;
+    moved_keys.record_destination(&destination, true)?;
 
     let (new_count, history_count) = (new_imports.len(), interchange.iter().len());
     println!(
         "imported {new_count} keys and {history_count} signing histories; {} keys were present already",
         keystore_count - new_count
     );
-    let lacking_count =
-        new_imports.iter().filter(|it| interchange.get_history(&it.public_key).is_none()).count();
-    if lacking_count > 0 {
+    let added_keys: HashSet<_> = record.iter_keys_in_state(KeyState::Added).collect();
+    let lacking_count = new_imports.iter().filter(|it| added_keys.contains(&it.public_key)).count();
+    if lacking_count > 0 && read_system_time() >= config.get_slot_start(0) {
         println!(
-            "{lacking_count} keys have no signing history, so they first wait for two whole epochs"
+            "{lacking_count} keys have no recent and complete signing history, so they first wait for two whole epochs"
         );
     }
     if new_count > 0 && keys_password.is_none() {

@@ -1,6 +1,7 @@
 //! `cassowary keys`: for a party that takes part in a genesis without revealing its secret keys, and
 //! for the operator of a node's keys directory.
 
+mod destinations;
 mod directory;
 mod encryption;
 mod export;
@@ -40,7 +41,7 @@ pub enum Command {
     /// has reported, finality can revert and its validators can be slashed.
     AcceptCopy(DirectoryArguments),
     /// Adds EIP-2335 keystores, and signing histories from an EIP-3076 interchange file, to a keys directory that is not
-    /// in use. A key with a history votes from the next epoch, and any other after two whole epochs.
+    /// in use. A key with a recent history votes from the next epoch, and any other after two whole epochs.
     Import(import::Arguments),
     /// Writes keys as EIP-2335 keystores, and their signing histories as an EIP-3076 interchange file.
     Export(export::Arguments),

@@ -5,7 +5,7 @@ mod rollback;
 use std::os::unix::fs::PermissionsExt;
 
 use cassowary_types::{
-    AttestationData, Epoch, NETWORK_FORMAT_VERSION, SignatureScheme, get_start_slot,
+    AttestationData, Epoch, NETWORK_FORMAT_VERSION, Root, SignatureScheme, get_start_slot,
 };
 use proptest::prelude::*;
 
@@ -270,8 +270,8 @@ fn a_record_belongs_to_its_key_whatever_its_index() {
 fn a_key_that_is_added_at_run_time_is_suspect_alone() {
     let disk = MemoryDisk::default();
     let (mut store, keys) = (create_store(&disk), create_keys(5));
-    let imports = [4, 0, 4].map(|index| key_set::create_import(&keys[index], None));
-    assert_eq!(store.import_keys(&imports), [true, false, false]);
+    let imports = [4, 0, 4].map(|index| key_set::create_import(&keys[index]));
+    assert_eq!(store.import_keys(&imports, &Default::default(), 0), [true, false, false]);
     assert_eq!(store.get_pending_count(), 1);
     store.assign_indices(|_| Some(4));
     assert_eq!(store.claim_votes(&create_vote(0, 2), &[3, 4]), [3]);
