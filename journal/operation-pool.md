@@ -9,16 +9,18 @@ delay a block, and must not let a flood keep out the exit that revokes a leaked 
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| Nonce gaps | Hold them as geth does; refuse them | Refuse. A gapped operation never pays its fee, so holding it is free for a flooder and needs a second class of limits. Each hop forwards in the order in which it accepts, so gaps are rare, and the wallet resubmits |
+| Nonce gaps | Hold them as geth does; refuse them; defer them unverified | Defer a peer's for 2 slots, and refuse a client's. A gapped operation never pays its fee, so it stays within its peer's limit of unverified bytes and is not forwarded |
+| Who repeats a missed operation | The wallet; the node that accepted it; every node | Every node, once blocks pass it over. A neighbour that has an operation does not forward it again, so a repetition by the first node travels one hop. Repeating by age alone would double the traffic under a backlog |
 | Where signatures are checked | On the head thread, like votes; in a job | In a job. 65 checks of about 1 ms would delay a block by more than its whole target. The verdict is `Ignore`, and the operation is published when the job ends |
 | Ranking | Arrival; fee; fee, then depth in the sender's queue | The last. With fee and arrival only, 64 accounts at the lowest fee fill the pool for 128 blocks |
 | Free operations | Fee 0, so last; first | First, up to half of the pool and of a block. Each must name a subject that no pooled one does, so the stake bounds them |
-| Reorganizations | Keep included operations pooled until finality; read the orphans from the store; keep recent blocks' operations | The last. The first needs two views of every queue, and the store drops orphans when finality comes with the reorganization |
+| Reorganizations | Keep included operations pooled until finality; read the orphans from the store; keep recent blocks' operations | The last, and orphaned and submitted operations are retained beside the pool until finality. The first needs two views of every queue, and the store drops orphans when finality comes with the reorganization |
 
-Orphaned operations are retried in every slot, and not once at the reorganization: a deposit can need a transfer that is itself pooled again.
+Retained operations are retried in every slot, and not once at the reorganization: a deposit can need a transfer that is itself pooled again.
 
 ## Wrong guesses
 
+- Gaps were refused, "since each hop forwards in the order in which it accepts". The relay reorders, and up to 90% of a series was lost ([F744](bugs/F744-accepted-operations-never-reach-a-block.md)).
 - The first version banned a peer for an invalid signature unless the clock was within two epochs of an upgrade. The simulator's staking family (seeds 64 and
   107) had a node whose clock was an hour wrong ban honest peers. No local view tells which upgrade a peer is in, so a bad signature now only mutes the
   peer's operations for the slot. That bounds a forger to one check a slot.

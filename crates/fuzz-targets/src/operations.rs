@@ -101,6 +101,6 @@ pub fn check_pool(input: &mut Input) {
         chain.import_payload(&built.envelope).unwrap();
         chain.update_head().unwrap();
         pool.handle_block(&built.block);
-        pool.refresh(&chain, now).unwrap();
+        pool.refresh(&chain, &mut Context { now, commands: &mut Vec::new() }).unwrap();
     }
 }

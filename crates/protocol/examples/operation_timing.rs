@@ -45,6 +45,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         });
     }
     measure_each("selection", 100, |_| assert_eq!(pool.select_operations(state, config).len(), 32));
-    measure_each("refresh", 10, |_| assert!(pool.refresh(&chain, Duration::ZERO).is_ok()));
+    measure_each("refresh", 10, |_| assert!(pool.refresh(&chain, context).is_ok()));
     Ok(())
 }

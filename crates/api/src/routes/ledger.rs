@@ -173,6 +173,8 @@ async fn submit_as_operation<Message: Decode + Encode + DeserializeOwned + 'stat
     send_query(&server.queries, build_query).await?.map_err(|refusal| match refusal {
         OperationRefusal::AccountLimit => ApiError::Busy("pooled operations of one account"),
         OperationRefusal::PoolFull => ApiError::Busy("pooled operations of this fee or above"),
+        OperationRefusal::RateLimit => ApiError::Busy("submitted operations in a slot"),
+        OperationRefusal::RetentionLimit => ApiError::Busy("unfinalized submitted operations"),
         OperationRefusal::HeadBeforeUpgrade => ApiError::Syncing,
         refusal => ApiError::BadRequest(refusal.to_string()),
     })

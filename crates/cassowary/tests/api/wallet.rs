@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::response::IntoResponse;
+use cassowary_protocol::operations::Context;
 use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisOptions, derive_account_secret_key, derive_secret_key,
 };
@@ -103,7 +104,8 @@ impl Fixture {
             );
         }
         self.node.archive();
-        self.node.operations.refresh(&self.node.chain, now).unwrap();
+        let context = &mut Context { now, commands: &mut Vec::new() };
+        self.node.operations.refresh(&self.node.chain, context).unwrap();
         _ = tokio::time::timeout(Duration::from_millis(50), self.node.answer_query()).await;
     }
 

@@ -74,8 +74,9 @@ impl MessageCache {
         self.byte_count
     }
 
-    fn reserve_entry(&mut self) {
-        while self.messages.len() >= MAX_CACHED_MESSAGES {
+    /// A message that has an entry needs none, and must keep its senders.
+    fn reserve_entry(&mut self, id: ContentId) {
+        while self.messages.len() >= MAX_CACHED_MESSAGES && !self.messages.contains_key(&id) {
             match self.received.is_empty() {
                 true => self.remove_oldest_accepted(),
                 false => self.remove_oldest_received(),
@@ -93,7 +94,7 @@ impl MessageCache {
         if self.received.len() >= MAX_CACHED_MESSAGES {
             self.remove_oldest_received();
         }
-        self.reserve_entry();
+        self.reserve_entry(id);
         self.received.push_back((now, id));
         self.messages.entry(id).or_insert_with(|| Message::new(topic))
     }
@@ -108,7 +109,7 @@ impl MessageCache {
         while self.byte_count > MAX_CACHED_MESSAGE_BYTES {
             self.remove_oldest_accepted();
         }
-        self.reserve_entry();
+        self.reserve_entry(id);
         let message = self.messages.entry(id).or_insert_with(|| Message::new(topic));
         if !std::mem::replace(&mut message.is_accepted, true) {
             self.accepted.push_back((now, id));
@@ -150,5 +151,22 @@ impl MessageCache {
         {
             entry.remove();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepted_message_keeps_its_senders_in_a_full_cache() {
+        let (mut cache, now) = (MessageCache::default(), Timestamp::default());
+        for id in 1..=MAX_CACHED_MESSAGES {
+            cache.insert_accepted(id as ContentId, Topic::Operation, Bytes::new(), now);
+        }
+        cache.insert_unvalidated(0, Topic::PayloadHeader, now).senders.push(7);
+        let header = cache.insert_accepted(0, Topic::PayloadHeader, Bytes::new(), now);
+        assert_eq!(header.senders[..], [7]);
+        assert_eq!(cache.messages.len(), MAX_CACHED_MESSAGES);
     }
 }

@@ -473,7 +473,7 @@ impl Node {
             self.readiness.measure_participation(&mut self.importer, keys, &self.sync);
             let Importer { chain, pools, .. } = &mut self.importer;
             pools.compact_old_slots(self.config.signature_scheme);
-            pools.operations.refresh(chain, now)?;
+            pools.operations.refresh(chain, &mut Context { now, commands: &mut self.commands })?;
             self.subscriptions.update_topics(
                 chain,
                 pools.get_local_validators(),

@@ -5,25 +5,30 @@
 
 pub mod limits;
 mod pool;
+mod rate;
+mod republication;
+mod retained;
 #[cfg(test)]
 mod tests;
 mod unverified;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, LedgerError, admit_operation, select_operations};
 use cassowary_storage::{DiskJob, JobQueue, StorageError};
-use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::{NetworkCommand, Offense, PeerId, Topic};
 use cassowary_types::{
-    Encode, Epoch, NetworkConfig, OperationList, Root, SignedBeaconBlock, SignedOperation, Slot,
-    Timestamp, TreeHash, get_epoch,
+    Encode, Epoch, NetworkConfig, OperationList, Root, SignedBeaconBlock, SignedOperation,
+    Timestamp, get_epoch,
 };
 
 use self::limits::*;
-use self::pool::OperationPool;
 pub use self::pool::OperationRefusal;
+use self::pool::{OperationPool, is_free};
+use self::rate::RateLimit;
+use self::republication::Republication;
+use self::retained::RetainedOperations;
 use self::unverified::{Origin, UnverifiedOperations};
 use crate::chain::Chain;
 pub use crate::import::Context;
@@ -37,26 +42,21 @@ struct Verification {
     result: Result<(), LedgerError>,
 }
 
-#[derive(Debug)]
-struct RecentBlock {
-    slot: Slot,
-    root: Root,
-    operations: Vec<Arc<SignedOperation>>,
-    byte_count: usize,
-}
-
 #[derive(Debug, Default)]
 pub struct Operations {
     pool: OperationPool,
-    /// The schedule digest under which the pooled signatures are valid.
+    /// The schedule digest under which the pooled and retained signatures are valid.
     digest: Root,
     unverified: UnverifiedOperations,
+    retained: RetainedOperations,
+    republication: Republication,
+    /// For clients' paid and free operations, so that a flood of transfers cannot keep out an exit.
+    submission_rates: [RateLimit<SUBMITTED_UNITS_PER_SLOT>; 2],
+    forwarding_rate: RateLimit<FORWARDED_UNITS_PER_SLOT>,
     /// The peers that have sent an invalid operation in this slot. Their further ones are dropped.
     muted_peers: BTreeSet<PeerId>,
     verifications: JobQueue<Verification>,
     deposit_checks: JobQueue<()>,
-    /// Imported blocks with operations, oldest first.
-    recent_blocks: VecDeque<RecentBlock>,
 }
 
 fn get_clock_epoch(chain: &Chain, now: Timestamp) -> Epoch {
@@ -81,11 +81,25 @@ impl Operations {
     /// clock are in different upgrades: no block could include what the head accepts.
     fn check_upgrade(&mut self, chain: &Chain, now: Timestamp) -> Result<(), OperationRefusal> {
         let digest = get_head_digest(chain);
+        if chain.get_config().schedule.get_digest(get_clock_epoch(chain, now)) != digest {
+            return Err(OperationRefusal::HeadBeforeUpgrade);
+        }
         if std::mem::replace(&mut self.digest, digest) != digest {
             self.pool = OperationPool::default();
+            self.retained.remove_entries();
         }
-        let clock_digest = chain.get_config().schedule.get_digest(get_clock_epoch(chain, now));
-        (clock_digest == digest).then_some(()).ok_or(OperationRefusal::HeadBeforeUpgrade)
+        Ok(())
+    }
+
+    /// Like `check_upgrade`, for an operation that was verified under the schedule digest `digest`.
+    fn check_digest(
+        &mut self,
+        chain: &Chain,
+        digest: Root,
+        now: Timestamp,
+    ) -> Result<(), OperationRefusal> {
+        self.check_upgrade(chain, now)?;
+        (digest == self.digest).then_some(()).ok_or(OperationRefusal::HeadBeforeUpgrade)
     }
 
     /// Queues an operation whose signatures are unverified. `poll` publishes it if the pool takes it.
@@ -96,33 +110,47 @@ impl Operations {
     }
 
     /// Pools and publishes a client's operation, which has passed `admit_operation` under the schedule
-    /// digest `digest`. A known one is published again, in case that peers have dropped it.
+    /// digest `digest`. From then on, the node offers it to proposers until it is finalized or expires.
     pub fn submit_operation(
         &mut self,
         chain: &Chain,
         (operation, digest): (Arc<SignedOperation>, Root),
         context: &mut Context,
     ) -> Result<(), OperationRefusal> {
-        self.check_upgrade(chain, context.now)?;
-        if digest != self.digest {
-            return Err(OperationRefusal::HeadBeforeUpgrade);
-        }
-        let slot = chain.get_config().get_slot_at(context.now);
-        match self.pool.get_publication_slot_mut(&operation) {
-            Some(last_slot) if slot.abs_diff(*last_slot) < REPUBLICATION_SLOTS => return Ok(()),
-            Some(last_slot) => *last_slot = slot,
-            None => {
-                self.pool.insert(chain.get_head_state(), operation.clone(), slot)?;
-                count_outcome("pooled");
+        self.check_digest(chain, digest, context.now)?;
+        self.retained.check_submission(&operation)?;
+        if !self.pool.contains(&operation) {
+            let rate_index = usize::from(is_free(&operation.message));
+            if self.submission_rates[rate_index].is_exhausted() {
+                return Err(OperationRefusal::RateLimit);
             }
+            self.pool_operation(chain, &operation, context)?;
+            self.submission_rates[rate_index].charge_operation(&operation);
         }
-        publish_operation(&operation, context);
+        self.retained.insert_submission(operation);
         Ok(())
+    }
+
+    fn pool_operation(
+        &mut self,
+        chain: &Chain,
+        operation: &Arc<SignedOperation>,
+        context: &mut Context,
+    ) -> Result<(), OperationRefusal> {
+        self.pool.insert(chain.get_head_state(), operation.clone())?;
+        self.unverified.release_successors(&operation.message);
+        count_outcome("pooled");
+        publish_operation(operation, context);
+        Ok(())
+    }
+
+    fn can_verify(&self) -> bool {
+        self.verifications.is_idle() && !self.forwarding_rate.is_exhausted()
     }
 
     /// Returns whether `poll` has work without a further event.
     pub fn has_ready_operations(&self) -> bool {
-        self.verifications.is_idle() && !self.unverified.is_empty()
+        self.can_verify() && self.unverified.has_ready_operations()
     }
 
     /// Applies an ended verification, and starts the next.
@@ -131,8 +159,9 @@ impl Operations {
             self.apply_verification(chain, verification, context);
         }
         for _ in 0..MAX_REFUSALS_PER_POLL {
-            let next_operation = self.verifications.is_idle().then(|| self.unverified.pop());
-            let Some((origin, operation)) = next_operation.flatten() else { break };
+            let next_operation = self.can_verify().then(|| self.unverified.pop());
+            let Some(unverified) = next_operation.flatten() else { break };
+            let (origin, operation) = (unverified.origin, unverified.operation.clone());
             let state = chain.get_head_state().clone();
             let result = (self.check_upgrade(chain, context.now))
                 .and_then(|()| self.pool.check_insertion(&state, &operation));
@@ -144,7 +173,11 @@ impl Operations {
                         Ok(Verification { origin, operation: operation.clone(), digest, result })
                     });
                 }
-                Err(refusal) => self.handle_refusal(origin, refusal, context),
+                Err(refusal) => {
+                    if !(refusal.has_missing_dependency() && self.unverified.defer(unverified)) {
+                        self.handle_refusal(origin, refusal, context);
+                    }
+                }
             }
         }
         Ok(())
@@ -152,10 +185,15 @@ impl Operations {
 
     fn apply_verification(&mut self, chain: &Chain, verified: Verification, context: &mut Context) {
         let Verification { origin, operation, digest, result } = verified;
+        if result.is_err() {
+            self.retained.remove_operation(&operation);
+        }
         let result = (result.map_err(OperationRefusal::from))
-            .and_then(|()| self.submit_operation(chain, (operation, digest), context));
-        if let Err(refusal) = result {
-            self.handle_refusal(origin, refusal, context);
+            .and_then(|()| self.check_digest(chain, digest, context.now))
+            .and_then(|()| self.pool_operation(chain, &operation, context));
+        match result {
+            Ok(()) => self.forwarding_rate.charge_operation(&operation),
+            Err(refusal) => self.handle_refusal(origin, refusal, context),
         }
     }
 
@@ -180,47 +218,37 @@ impl Operations {
 
     /// Keeps the operations of the imported `block`, in case that it is orphaned.
     pub fn handle_block(&mut self, block: &SignedBeaconBlock) {
-        let (slot, operations) = (block.message.slot, &block.message.body.operations);
-        if operations.is_empty() {
-            return;
-        }
-        self.recent_blocks.push_back(RecentBlock {
-            slot,
-            root: block.message.tree_hash_root(),
-            operations: operations.iter().cloned().map(Arc::new).collect(),
-            byte_count: operations.ssz_bytes_len(),
-        });
-        let mut byte_count: usize = self.recent_blocks.iter().map(|it| it.byte_count).sum();
-        while byte_count > MAX_RECENT_BYTES {
-            byte_count -= self.recent_blocks.pop_front().map_or(0, |it| it.byte_count);
-        }
+        self.retained.handle_block(block);
     }
 
-    /// Follows the head: drops what it includes or invalidates, and queues again what a reorganization has
-    /// orphaned. Call it once a slot, when no block is due.
-    pub fn refresh(&mut self, chain: &Chain, now: Timestamp) -> Result<(), StorageError> {
-        let state = chain.get_head_state();
-        _ = self.check_upgrade(chain, now);
+    /// Follows the head: drops what it includes or invalidates, queues again what it lacks, and publishes
+    /// again what proposers lack. Call it once a slot, when no block is due.
+    pub fn refresh(&mut self, chain: &Chain, context: &mut Context) -> Result<(), StorageError> {
+        let (state, config) = (chain.get_head_state(), chain.get_config());
+        let is_current = self.check_upgrade(chain, context.now).is_ok();
         self.muted_peers.clear();
+        self.submission_rates.iter_mut().for_each(|rate| rate.refill_units(config));
+        self.forwarding_rate.refill_units(config);
         let successors = self.pool.prune(state);
-        // Each slot retries them, since one can need another that is not yet included again.
-        let orphaned_blocks = (self.recent_blocks.iter())
-            .filter(|it| state.get_block_root(it.slot).is_some_and(|root| root != it.root));
-        let mut operations = Vec::from_iter(orphaned_blocks.flat_map(|it| &it.operations));
-        operations.extend(&successors);
-        operations.sort_by_key(|operation| operation.message.nonce);
-        for operation in operations {
-            if self.pool.get_publication_slot_mut(operation).is_none() {
-                self.unverified.push(None, operation.clone());
+        let finalized = chain.get_finalized_anchor();
+        self.retained.collect_orphans(state, finalized.block.message.slot);
+        if is_current && !self.unverified.has_ready_own_operations() {
+            for operation in self.retained.review_senders(&self.pool, (state, &finalized.state)) {
+                self.unverified.push(None, operation);
             }
         }
-        // A reorganization can come together with the finality that passes the orphaned blocks.
-        let finalized_slot = chain.get_finalized_anchor().block.message.slot;
-        self.recent_blocks.retain(|block| block.slot + SLOTS_PER_EPOCH > finalized_slot);
+        successors.into_iter().for_each(|operation| self.unverified.push(None, operation));
+        self.unverified.release_deferred();
+        if is_current {
+            for operation in self.republication.list_overdue(&self.pool, state, config) {
+                count_outcome("republished");
+                publish_operation(operation, context);
+            }
+        }
 
         self.deposit_checks.take_result()?;
         if self.deposit_checks.is_idle() && state.iter_pending_deposits().next().is_some() {
-            let (state, config) = (state.clone(), chain.get_config().clone());
+            let (state, config) = (state.clone(), config.clone());
             self.deposit_checks.add_job(move || {
                 state.verify_pending_deposits(&config);
                 Ok(())
@@ -228,6 +256,7 @@ impl Operations {
         }
         for (pool, entry_count) in [
             ("operations", self.pool.count_operations()),
+            ("retained_operations", self.retained.count_operations()),
             ("unverified_operations", self.unverified.count_operations()),
         ] {
             metrics::gauge!("cassowary_pool_entries", "pool" => pool).set(entry_count as f64);

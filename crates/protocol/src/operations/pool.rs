@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_state::{BeaconState, LedgerError, check_operation};
 use cassowary_types::constants::MaxOperations;
 use cassowary_types::{
-    Action, Encode, Gwei, Operation, Parameters, Role, Root, SignedOperation, Slot, TreeHash,
+    Action, Encode, Gwei, Operation, Parameters, Role, Root, SignedOperation, TreeHash,
 };
 use typenum::Unsigned;
 
@@ -41,17 +42,35 @@ pub enum OperationRefusal {
     PoolFull,
     #[error("the node's head precedes the upgrade that is in force")]
     HeadBeforeUpgrade,
+    #[error("clients have submitted more operations than the node publishes in a slot")]
+    RateLimit,
+    #[error("the node has too many submitted operations that are not yet finalized")]
+    RetentionLimit,
+}
+
+impl OperationRefusal {
+    /// Returns whether an earlier operation or a block, which can still be in transit, ends the refusal.
+    pub(super) fn has_missing_dependency(&self) -> bool {
+        use LedgerError::{InsufficientBalance, UnknownAccount};
+        matches!(
+            self,
+            Self::NonceGap { .. }
+                | Self::AccountLimit
+                | Self::PooledCost { .. }
+                | Self::Ledger(UnknownAccount(_) | InsufficientBalance { .. })
+        )
+    }
 }
 
 /// An operation that its subjects sign is alone in its queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum QueueKey {
+pub(super) enum QueueKey {
     Account([u8; 48]),
     Subjects(Root),
 }
 
 impl QueueKey {
-    fn new(operation: &Operation) -> Self {
+    pub fn new(operation: &Operation) -> Self {
         match operation.is_signed_by_subjects() {
             true => Self::Subjects(operation.tree_hash_root()),
             false => Self::Account(operation.sender.0.0),
@@ -68,10 +87,9 @@ struct Entry {
     operation: Arc<SignedOperation>,
     byte_count: usize,
     arrival_number: u64,
-    publication_slot: Slot,
 }
 
-fn is_free(operation: &Operation) -> bool {
+pub(super) fn is_free(operation: &Operation) -> bool {
     operation.action.get_subjects().is_some()
 }
 
@@ -109,12 +127,20 @@ fn add_cost(cost: Gwei, operation: &Operation, parameters: &Parameters) -> Gwei 
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Usage {
-    count: usize,
-    byte_count: usize,
+pub(super) struct Usage {
+    pub count: usize,
+    pub byte_count: usize,
 }
 
 impl Usage {
+    pub fn add_operation(&mut self, byte_count: usize) {
+        *self = Self { count: self.count + 1, byte_count: self.byte_count + byte_count };
+    }
+
+    pub fn remove_operation(&mut self, byte_count: usize) {
+        *self = Self { count: self.count - 1, byte_count: self.byte_count - byte_count };
+    }
+
     fn has_capacity(self, byte_count: usize, divisor: usize) -> bool {
         self.count < MAX_POOLED_OPERATIONS / divisor
             && self.byte_count + byte_count <= MAX_POOLED_BYTES / divisor
@@ -143,11 +169,24 @@ impl OperationPool {
         self.usage.byte_count
     }
 
-    /// Returns the slot in which `operation` was last published, if it is pooled.
-    pub fn get_publication_slot_mut(&mut self, operation: &SignedOperation) -> Option<&mut Slot> {
-        let queue = self.queues.get_mut(&QueueKey::new(&operation.message))?;
-        let entry = queue.iter_mut().find(|entry| *entry.operation == *operation)?;
-        Some(&mut entry.publication_slot)
+    pub fn contains(&self, operation: &SignedOperation) -> bool {
+        let queue = self.queues.get(&QueueKey::new(&operation.message));
+        queue.is_some_and(|queue| queue.iter().any(|entry| *entry.operation == *operation))
+    }
+
+    /// Returns the entries of `key` from `first_nonce` on. After a reorganization, the queue starts too
+    /// late until `prune` has emptied it.
+    fn get_pending_entries(&self, key: QueueKey, first_nonce: u64) -> &[Entry] {
+        let queue = self.queues.get(&key).map_or(&[][..], Vec::as_slice);
+        (queue.iter().position(|it| it.operation.message.nonce == first_nonce))
+            .map_or(&[][..], |start| &queue[start..])
+    }
+
+    /// Returns the nonces with which the queue of the sender of `operation` can continue.
+    pub fn get_open_nonces(&self, state: &BeaconState, operation: &Operation) -> Range<u64> {
+        let first_nonce = state.get_account(&operation.sender).map_or(0, |account| account.nonce);
+        let pooled_count = self.get_pending_entries(QueueKey::new(operation), first_nonce).len();
+        first_nonce + pooled_count as u64..first_nonce + MAX_OPERATIONS_PER_ACCOUNT as u64
     }
 
     /// Checks everything but signatures. Returns the index that `operation` would have in its queue,
@@ -161,10 +200,7 @@ impl OperationPool {
         check_operation(state, operation)?;
         let parameters = &state.get_rules().parameters;
         let (first_nonce, available) = read_sender(state, operation, parameters);
-        let queue = self.queues.get(&key).map_or(&[][..], Vec::as_slice);
-        // After a reorganization, the queue starts too late until `prune` has emptied it.
-        let queue = (queue.iter().position(|it| it.operation.message.nonce == first_nonce))
-            .map_or(&[][..], |start| &queue[start..]);
+        let queue = self.get_pending_entries(key, first_nonce);
         let (nonce, next_nonce) = (operation.nonce, first_nonce + queue.len() as u64);
         if nonce > next_nonce {
             return Err(OperationRefusal::NonceGap { nonce, next_nonce });
@@ -204,39 +240,50 @@ impl OperationPool {
         has_capacity.then_some(index).ok_or(OperationRefusal::PoolFull)
     }
 
-    /// Adds `operation`, whose signatures are valid. A replacement drops the sender's later operations,
-    /// whose cost it may no longer cover.
+    /// Adds `operation`, whose signatures are valid. A replacement keeps those of the sender's later
+    /// operations that the balance still covers.
     pub fn insert(
         &mut self,
         state: &BeaconState,
         operation: Arc<SignedOperation>,
-        publication_slot: Slot,
     ) -> Result<(), OperationRefusal> {
-        let index = self.check_insertion(state, &operation)? as u64;
+        self.check_insertion(state, &operation)?;
         let (key, nonce) = (QueueKey::new(&operation.message), operation.message.nonce);
-        let is_kept =
-            |entry: &Entry| (nonce - index..nonce).contains(&entry.operation.message.nonce);
-        let (mut queue, removed_entries): (Vec<_>, Vec<_>) =
-            self.take_queue(key).into_iter().partition(is_kept);
-        removed_entries.iter().for_each(|entry| self.remove_usage(entry));
+        let parameters = &state.get_rules().parameters;
+        let (first_nonce, available) = read_sender(state, &operation.message, parameters);
+        let mut queue = self.take_queue(key);
         let (byte_count, arrival_number) = (operation.ssz_bytes_len(), self.arrival_count);
-        let entry = Entry { operation, byte_count, arrival_number, publication_slot };
+        let entry = Entry { operation: operation.clone(), byte_count, arrival_number };
         self.arrival_count += 1;
+        let index = queue.partition_point(|entry| entry.operation.message.nonce < nonce);
+        if queue.get(index).is_some_and(|entry| entry.operation.message.nonce == nonce) {
+            self.remove_usage(&queue.remove(index));
+        }
         self.add_usage(&entry);
-        queue.push(entry);
+        queue.insert(index, entry);
+        let (mut next_nonce, mut cost) = (first_nonce, 0);
+        queue.retain(|entry| {
+            let new_cost = add_cost(cost, &entry.operation.message, parameters);
+            let is_kept = entry.operation.message.nonce == next_nonce
+                && new_cost <= available
+                && next_nonce < first_nonce + MAX_OPERATIONS_PER_ACCOUNT as u64;
+            match is_kept {
+                true => (next_nonce, cost) = (next_nonce + 1, new_cost),
+                false => self.remove_usage(entry),
+            }
+            is_kept
+        });
         self.put_queue(key, queue);
-        let mut is_pooled = true;
         while (self.usage.count > MAX_POOLED_OPERATIONS || self.usage.byte_count > MAX_POOLED_BYTES)
             && let Some(&(_, lowest_key)) = self.tails.first()
         {
             let mut queue = self.take_queue(lowest_key);
             queue.pop().iter().for_each(|entry| self.remove_usage(entry));
             self.put_queue(lowest_key, queue);
-            is_pooled &= lowest_key != key;
             metrics::counter!("cassowary_pool_limit_drops_total", "limit" => "operations")
                 .increment(1);
         }
-        is_pooled.then_some(()).ok_or(OperationRefusal::PoolFull)
+        self.contains(&operation).then_some(()).ok_or(OperationRefusal::PoolFull)
     }
 
     fn take_queue(&mut self, key: QueueKey) -> Vec<Entry> {
@@ -258,18 +305,12 @@ impl OperationPool {
     }
 
     fn add_usage(&mut self, entry: &Entry) {
-        for usage in self.iter_usages(entry) {
-            *usage =
-                Usage { count: usage.count + 1, byte_count: usage.byte_count + entry.byte_count };
-        }
+        self.iter_usages(entry).for_each(|usage| usage.add_operation(entry.byte_count));
         self.claims.extend(iter_claims(&entry.operation.message.action));
     }
 
     fn remove_usage(&mut self, entry: &Entry) {
-        for usage in self.iter_usages(entry) {
-            *usage =
-                Usage { count: usage.count - 1, byte_count: usage.byte_count - entry.byte_count };
-        }
+        self.iter_usages(entry).for_each(|usage| usage.remove_operation(entry.byte_count));
         iter_claims(&entry.operation.message.action).for_each(|it| _ = self.claims.remove(&it));
     }
 

@@ -1,20 +1,34 @@
 //! Operations that wait for the check of their signatures. Senders take turns, and each keeps its order.
+//!
+//! The relay does not keep the order of messages, and drops further copies of one that it has delivered.
+//! An operation that arrives too early is therefore *deferred*, within the same limits.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
 use cassowary_types::p2p::PeerId;
-use cassowary_types::{Encode, SignedOperation};
+use cassowary_types::{Encode, Operation, SignedOperation, Slot};
 
-use super::limits::{MAX_UNVERIFIED_BYTES, MAX_UNVERIFIED_BYTES_PER_PEER};
+use super::limits::{DEFERRAL_SLOTS, MAX_UNVERIFIED_BYTES, MAX_UNVERIFIED_BYTES_PER_PEER};
+use super::pool::QueueKey;
 
 /// The peer that sent an operation, or `None` for this node.
 pub(super) type Origin = Option<PeerId>;
 
+#[derive(Debug)]
+pub(super) struct Unverified {
+    pub origin: Origin,
+    pub operation: Arc<SignedOperation>,
+    /// The slots for which it has been deferred.
+    deferred_slots: Slot,
+}
+
 #[derive(Debug, Default)]
 struct Queue {
-    operations: VecDeque<Arc<SignedOperation>>,
+    ready: VecDeque<Unverified>,
+    /// By sender and nonce.
+    deferred: BTreeMap<(QueueKey, u64), Unverified>,
     byte_count: usize,
 }
 
@@ -26,20 +40,21 @@ pub(super) struct UnverifiedOperations {
 }
 
 impl UnverifiedOperations {
-    pub fn is_empty(&self) -> bool {
-        self.queues.is_empty()
+    pub fn has_ready_operations(&self) -> bool {
+        self.queues.values().any(|queue| !queue.ready.is_empty())
+    }
+
+    pub fn has_ready_own_operations(&self) -> bool {
+        self.queues.get(&None).is_some_and(|queue| !queue.ready.is_empty())
     }
 
     pub fn count_operations(&self) -> usize {
-        self.queues.values().map(|queue| queue.operations.len()).sum()
+        self.queues.values().map(|queue| queue.ready.len() + queue.deferred.len()).sum()
     }
 
     pub fn push(&mut self, origin: Origin, operation: Arc<SignedOperation>) {
-        let (queue, byte_count) =
-            (self.queues.entry(origin).or_default(), operation.ssz_bytes_len());
-        queue.operations.push_back(operation);
-        queue.byte_count += byte_count;
-        self.byte_count += byte_count;
+        let queue = self.add_bytes(origin, &operation);
+        queue.ready.push_back(Unverified { origin, operation, deferred_slots: 0 });
         if origin.is_some() && queue.byte_count > MAX_UNVERIFIED_BYTES_PER_PEER {
             self.drop_newest(origin);
         }
@@ -50,35 +65,77 @@ impl UnverifiedOperations {
         }
     }
 
+    /// Takes back the result of the last `pop` until its predecessor is pooled or the next slot. Returns
+    /// false if it has been deferred for `DEFERRAL_SLOTS`, or its origin has another with its nonce.
+    pub fn defer(&mut self, unverified: Unverified) -> bool {
+        let (origin, message) = (unverified.origin, &unverified.operation.message);
+        let key = (QueueKey::new(message), message.nonce);
+        if unverified.deferred_slots >= DEFERRAL_SLOTS
+            || self.queues.get(&origin).is_some_and(|queue| queue.deferred.contains_key(&key))
+        {
+            return false;
+        }
+        self.add_bytes(origin, &unverified.operation).deferred.insert(key, unverified);
+        true
+    }
+
+    /// Makes the deferred successors of the pooled `operation` the next of their origins.
+    pub fn release_successors(&mut self, operation: &Operation) {
+        let key = (QueueKey::new(operation), operation.nonce + 1);
+        for queue in self.queues.values_mut() {
+            queue.deferred.remove(&key).into_iter().for_each(|it| queue.ready.push_front(it));
+        }
+    }
+
+    /// Makes all deferred operations ready, in the order of their nonces. Call it once a slot.
+    pub fn release_deferred(&mut self) {
+        for queue in self.queues.values_mut() {
+            for mut unverified in std::mem::take(&mut queue.deferred).into_values().rev() {
+                unverified.deferred_slots += 1;
+                queue.ready.push_front(unverified);
+            }
+        }
+    }
+
     fn drop_newest(&mut self, origin: Origin) {
-        self.take_operation(origin, VecDeque::pop_back);
+        self.take_operation(origin, |queue| {
+            queue.deferred.pop_last().map(|(_, it)| it).or_else(|| queue.ready.pop_back())
+        });
         metrics::counter!("cassowary_pool_limit_drops_total", "limit" => "unverified_operations")
             .increment(1);
     }
 
-    /// Returns the oldest operation of the origin after the last one's.
-    pub fn pop(&mut self) -> Option<(Origin, Arc<SignedOperation>)> {
+    /// Returns the oldest ready operation of the origin after the last one's.
+    pub fn pop(&mut self) -> Option<Unverified> {
         let later_queues = self.queues.range((Bound::Excluded(self.last_origin), Bound::Unbounded));
-        self.last_origin = *later_queues.chain(&self.queues).next()?.0;
-        Some((self.last_origin, self.take_operation(self.last_origin, VecDeque::pop_front)?))
+        let mut queues = later_queues.chain(&self.queues);
+        self.last_origin = *queues.find(|(_, queue)| !queue.ready.is_empty())?.0;
+        self.take_operation(self.last_origin, |queue| queue.ready.pop_front())
     }
 
     pub fn remove_origin(&mut self, origin: Origin) {
         self.byte_count -= self.queues.remove(&origin).map_or(0, |queue| queue.byte_count);
     }
 
+    fn add_bytes(&mut self, origin: Origin, operation: &SignedOperation) -> &mut Queue {
+        let queue = self.queues.entry(origin).or_default();
+        queue.byte_count += operation.ssz_bytes_len();
+        self.byte_count += operation.ssz_bytes_len();
+        queue
+    }
+
     fn take_operation(
         &mut self,
         origin: Origin,
-        pop: fn(&mut VecDeque<Arc<SignedOperation>>) -> Option<Arc<SignedOperation>>,
-    ) -> Option<Arc<SignedOperation>> {
+        pop: fn(&mut Queue) -> Option<Unverified>,
+    ) -> Option<Unverified> {
         let queue = self.queues.get_mut(&origin)?;
-        let operation = pop(&mut queue.operations)?;
-        queue.byte_count -= operation.ssz_bytes_len();
-        self.byte_count -= operation.ssz_bytes_len();
-        if queue.operations.is_empty() {
+        let unverified = pop(queue)?;
+        queue.byte_count -= unverified.operation.ssz_bytes_len();
+        self.byte_count -= unverified.operation.ssz_bytes_len();
+        if queue.byte_count == 0 {
             self.queues.remove(&origin);
         }
-        Some(operation)
+        Some(unverified)
     }
 }

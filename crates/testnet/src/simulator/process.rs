@@ -34,6 +34,7 @@ use super::false_status::FalseStatus;
 use super::fixture::{Fixture, KEY_SEED};
 use super::network::{Input, Network};
 use super::report::Counters;
+use super::wallets::AcceptedOperations;
 
 /// Jobs finish in a random order.
 const MAX_JOB_DURATION: Duration = Duration::from_millis(200);
@@ -95,6 +96,7 @@ pub struct NodeProcess {
     /// Set while a Byzantine host lies about what it holds.
     pub false_status: Option<FalseStatus>,
     pub signer_events: VecDeque<SignerEvent>,
+    pub accepted_operations: AcceptedOperations,
     has_signer: bool,
     fixture: &'static Fixture,
     config: NetworkConfig,
@@ -141,6 +143,7 @@ impl NodeProcess {
             history_reader,
             false_status: None,
             signer_events: VecDeque::new(),
+            accepted_operations: AcceptedOperations::default(),
             has_signer: validators.is_none(),
             fixture,
             config: config.clone(),
@@ -234,11 +237,15 @@ impl NodeProcess {
         environment: &mut Environment,
     ) -> Result<()> {
         let Some(node) = &mut self.node else { return Ok(()) };
-        let admission = node.submit(topic, body, environment.clock)?;
-        ensure!(
-            !matches!(admission, Admission::Invalid(_)),
-            "the builder's valid {topic:?} is refused: {admission:?}"
-        );
+        if topic == Topic::Operation {
+            self.accepted_operations.submit_operation(node, &body, environment)?;
+        } else {
+            let admission = node.submit(topic, body, environment.clock)?;
+            ensure!(
+                !matches!(admission, Admission::Invalid(_)),
+                "the builder's valid {topic:?} is refused: {admission:?}"
+            );
+        }
         for command in node.take_commands() {
             if is_forwarded
                 || !matches!(command, NetworkCommand::Publish { topic: published, .. } if published == topic)
@@ -281,6 +288,8 @@ impl NodeProcess {
     ) -> Result<()> {
         let error = error.downcast::<ProtocolError>()?;
         let Some(node) = self.node.take() else { return Err(error.into()) };
+        // Like a restart, a repair empties the pools.
+        self.accepted_operations = AcceptedOperations::default();
         let node = self.node.insert(node.repair(error, environment.clock)?);
         let Environment { driver, network, checker, clock } = environment;
         network.counters.increment("repairs");

@@ -414,7 +414,7 @@ impl<'a> Simulation<'a> {
             );
         }
         self.signer.iter().try_for_each(|signer| signer.check_recovery(self.recovery_slot))?;
-        wallets::check_recovery(self.recovery_slot, &self.world)?;
+        wallets::check_recovery(self.recovery_slot, &mut self.hosts, &self.world)?;
         self.reader.iter().try_for_each(Reader::check_recovery)?;
         self.publishers.iter().try_for_each(Publisher::check_recovery)
     }

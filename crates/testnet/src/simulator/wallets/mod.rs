@@ -1,6 +1,7 @@
 //! Users who send operations to random nodes once the chain is at version 2. Two of them can pick one
 //! nonce on different branches, so operations conflict and are reorganized.
 
+mod accepted;
 mod checker;
 
 use anyhow::{Result, ensure};
@@ -10,6 +11,7 @@ use cassowary_types::*;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+pub use self::accepted::AcceptedOperations;
 use self::checker::LedgerChecker;
 use super::host::{Host, World};
 use super::network::{Event, Input, Random};
@@ -24,6 +26,10 @@ const ACCOUNT_COUNT: u64 = 8;
 /// In 24ths of a slot.
 const SUBMISSION_TICK: u32 = 14;
 const SUBMISSION_PERCENT: u32 = 40;
+/// Of these submissions, this share is a series of transfers with consecutive nonces, which the network
+/// reorders and which needs several blocks.
+const SERIES_PERCENT: u32 = 2;
+const MAX_SERIES_LENGTH: u64 = 64;
 /// More exits would change the shares of the stake that a scenario's faults assume.
 const MAX_EXIT_REQUEST_COUNT: usize = 16;
 
@@ -64,6 +70,16 @@ fn draw_operation(
     })
 }
 
+fn draw_series(builder: &ChainBuilder, random: &mut Random) -> Vec<SignedOperation> {
+    let sender = random.random_range(DEPOSIT_ACCOUNT + 1..FUNDED_ACCOUNT_COUNT);
+    let transfer = Transfer { recipient: builder.derive_account_key(OWNER_ACCOUNT), amount: 1 };
+    let first = builder.create_operation(sender, Action::Transfer(transfer));
+    let nonces = first.nonce..first.nonce + random.random_range(2..=MAX_SERIES_LENGTH);
+    nonces
+        .map(|nonce| builder.sign_as_account(sender, Operation { nonce, ..first.clone() }))
+        .collect()
+}
+
 pub fn handle_tick(slot: Slot, tick: u32, hosts: &mut [Host], world: &mut World) -> Result<()> {
     let World { fixture, scenario, network, checker } = world;
     let rules =
@@ -78,8 +94,13 @@ pub fn handle_tick(slot: Slot, tick: u32, hosts: &mut [Host], world: &mut World)
     }));
     let Some(&(host, root)) = heads.choose(&mut network.random) else { return Ok(()) };
     let builder = checker.ledger.create_chain_builder(root)?;
-    if let Some(operation) = draw_operation(&builder, fixture.validator_count, &mut network.random)
-    {
+    let operations = match network.draw_percent(SERIES_PERCENT) {
+        true => draw_series(&builder, &mut network.random),
+        false => {
+            Vec::from_iter(draw_operation(&builder, fixture.validator_count, &mut network.random))
+        }
+    };
+    for operation in operations {
         let body = operation.as_ssz_bytes().into();
         let input = Input::Submit { topic: Topic::Operation, body, is_forwarded: true };
         network.schedule_event(Default::default(), Event::Input { host, process_id: None, input });
@@ -88,8 +109,14 @@ pub fn handle_tick(slot: Slot, tick: u32, hosts: &mut [Host], world: &mut World)
 }
 
 /// Fails under version 2 until a block has included an operation since `recovery_slot`. Users can submit one only
-/// once a node reports a head.
-pub fn check_recovery(recovery_slot: Slot, world: &World) -> Result<()> {
+/// once a node reports a head. Also fails while an accepted operation is overdue.
+pub fn check_recovery(recovery_slot: Slot, hosts: &mut [Host], world: &World) -> Result<()> {
+    for process in hosts.iter_mut().filter_map(Host::get_node_process) {
+        process
+            .node
+            .iter()
+            .try_for_each(|node| process.accepted_operations.check_inclusion(node))?;
+    }
     let World { fixture, scenario, network, checker } = world;
     let slots = recovery_slot..=fixture.config.get_slot_at(network.now);
     let mut blocks = slots.flat_map(|slot| checker.ledger.iter_blocks_at(slot));

@@ -1,9 +1,11 @@
+mod delivery;
+
 use std::ops::Range;
 
 use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
 use cassowary_storage::{ChainStore, MemoryDisk};
 use cassowary_types::{
-    Action, Decode, Gwei, Operation, Parameters, Role, Schedule, Subjects, Transfer, Upgrade,
+    Action, Decode, Gwei, Operation, Parameters, Role, Schedule, Slot, Subjects, Transfer, Upgrade,
 };
 
 use super::*;
@@ -103,6 +105,19 @@ impl Fixture {
             .to_vec()
     }
 
+    /// Adds blocks with what the pool selects.
+    fn propose_blocks(&mut self, slots: Range<Slot>) {
+        for slot in slots {
+            self.run_jobs();
+            self.add_block(slot, self.select_operations());
+        }
+    }
+
+    fn get_nonce(&self, account_index: u64) -> u64 {
+        let key = self.builder.derive_account_key(account_index);
+        self.chain.get_head_state().get_account(&key).map_or(0, |account| account.nonce)
+    }
+
     fn add_block(&mut self, slot: Slot, operations: Vec<SignedOperation>) {
         let options = BlockOptions { slot: Some(slot), operations, ..BlockOptions::default() };
         let built = self.builder.build_block(&options).unwrap();
@@ -111,7 +126,8 @@ impl Fixture {
         self.chain.import_payload(&built.envelope).unwrap();
         self.chain.update_head().unwrap();
         self.operations.handle_block(&built.block);
-        self.operations.refresh(&self.chain, self.now).unwrap();
+        let context = &mut Context { now: self.now, commands: &mut self.commands };
+        self.operations.refresh(&self.chain, context).unwrap();
     }
 }
 
@@ -145,17 +161,6 @@ fn pool_takes_only_what_the_account_can_pay_in_nonce_order() {
     let replacement = fixture.sign_transfer(1, 0, 2 * MIN_FEE);
     fixture.submit(&replacement).unwrap();
     assert_eq!(fixture.select_operations(), [replacement]);
-}
-
-#[test]
-fn known_operation_is_published_again_only_after_an_interval() {
-    let mut fixture = Fixture::new(1);
-    let operation = fixture.sign_transfer(0, 0, MIN_FEE);
-    for (slot, expected_count) in [(0, 1), (REPUBLICATION_SLOTS - 1, 0), (REPUBLICATION_SLOTS, 1)] {
-        fixture.now = fixture.builder.get_config().get_slot_start(slot);
-        fixture.submit(&operation).unwrap();
-        assert_eq!(fixture.take_published().len(), expected_count, "slot {slot}");
-    }
 }
 
 #[test]
@@ -234,7 +239,7 @@ fn unverified_flood_is_bounded_and_keeps_another_peers_operation() {
         (0..3000).for_each(|_| queue.push(Some(peer), operation.clone()));
     }
     assert_eq!(queue.count_operations(), MAX_UNVERIFIED_BYTES / operation.ssz_bytes_len());
-    assert!((0..11).any(|_| queue.pop().unwrap().0 == Some(PEERS[0])));
+    assert!((0..11).any(|_| queue.pop().unwrap().origin == Some(PEERS[0])));
 }
 
 #[test]
