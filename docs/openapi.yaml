@@ -510,7 +510,7 @@ components:
               description: The decimal fraction of old blocks and payloads that the node keeps.
               type: string
             share_complete:
-              description: Like `complete`, with the recent blocks and every segment of the share.
+              description: Whether the node is current, and stores the recent blocks and the share of its keys' stake.
               type: boolean
             segments:
               type: object

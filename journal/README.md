@@ -443,7 +443,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K15](bugs/K15-leak-finalizes-both-sides.md): in a long partition the leak finalizes both sides
 - [K16](bugs/K16-full-head-with-damaged-payload.md): a node reports a full head whose payload is damaged
 - [K17](bugs/K17-damaged-history-stays-listed.md): damaged history stayed listed, and damage to an index cost intact data
-- [K18](bugs/K18-verified-slots-after-distant-checkpoint.md): verified slots are refused after a distant checkpoint
+- [K18](bugs/K18-verified-slots-after-distant-checkpoint.md): verified slots were refused after a distant checkpoint (fixed)
 - [K19](bugs/K19-builder-restart.md): A restarted builder published its input again
 - [K20](bugs/K20-vote-limits-depend-on-order.md): the limits on votes depend on arrival order
 - [K21](bugs/K21-ex-ante-reorgs.md): ex-ante reorgs orphan honest blocks
@@ -556,3 +556,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F681](bugs/F681-joiner-bans-sources-of-a-late-signature.md): A joiner banned every source of its checkpoint's signature (fixed)
 - [F682](bugs/F682-signer-drops-delayed-sync-votes.md): A new signer dropped half of its sync votes beside self-built payloads (fixed)
 - [F683](bugs/F683-joiner-exceeds-its-memory-limit.md): A joiner exceeds its memory limit (open)
+- [F710](bugs/F710-share-complete-after-key-import.md): `share_complete` ignored imported keys until the next finalization (fixed)
+- [F711](bugs/F711-share-complete-before-sync.md): A node that had not caught up reported `share_complete` (fixed)
+- [F714](bugs/F714-disk-status-freezes-without-finality.md): The disk was neither measured nor scrubbed while finality stalled (fixed)
+- [F746](bugs/F746-backfill-passes-the-reserve.md): Backfill filled the disk beyond its reserve (fixed)
+- [F772](bugs/F772-move-to-a-signer-draws-a-new-seed.md): A move to a signer drew a new seed for the share (fixed)
+- [F830](bugs/F830-killed-peer-counts-as-a-copy.md): A killed peer's announcement counted towards a deletion (fixed)

@@ -33,8 +33,8 @@ finalized block with the branch, through the backfill scheduler and so with its 
 the two leaves a part that ends after the anchor, which is harmless. The chunk also decides what the node could not before: if it has another block at the stored anchor's slot,
 the checkpoint is refused, where the node used to replace its history.
 
-If no peer announces the chunk for 10 s, or none delivers it in 60 s, the node goes on as before. Waiting for ever would halt a validator whose peers all have `--history-slots`.
-That remainder is the limit shown above: `unfinished_period_is_not_served_under_a_distant_anchor_without_a_link` runs a real and a forged history against one anchor.
+Release 0.6.0 went on without the chunk after 10 to 60 s, because peers with `--history-slots` could all lack it. An independent model-run test (`distant_checkpoint_unverifies_history`) then saw 320 verified slots
+become unverified. Every node now keeps all records, so the node waits without a limit, and its log and status name the wait. The cost: it neither follows nor signs until one peer has delivered the chunk.
 
-Tests: `verified_slots_stay_verified_when_a_distant_checkpoint_is_adopted`, `link_keeps_every_verified_slot_at_each_write_of_a_distant_jump`,
+Tests: `distant_checkpoint_waits_for_a_peer_with_its_link`, `verified_slots_stay_verified_when_a_distant_checkpoint_is_adopted`, `link_keeps_every_verified_slot_at_each_write_of_a_distant_jump`,
 `link_that_contradicts_the_stored_anchor_is_refused_before_any_write`.

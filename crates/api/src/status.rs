@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use cassowary_network::Network;
-use cassowary_protocol::history::HistoryProgress;
-use cassowary_protocol::signer::SigningStatus;
+use cassowary_protocol::history::{HistoryProgress, LINK_WAIT_DESCRIPTION};
+use cassowary_protocol::signer::{NotSigningReason, SigningStatus};
 use cassowary_protocol::{ChainSnapshot, Readiness};
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -65,9 +65,15 @@ impl StatusReader {
             }
             _ => chain.signing,
         };
+        let mut readiness =
+            assess_readiness(&self.config, &chain, snapshot, clock_slot, peer_count);
+        if self.history_progress.borrow().is_awaiting_link {
+            (readiness.state, readiness.description) =
+                (NodeState::WaitingForCheckpoint, LINK_WAIT_DESCRIPTION.into());
+        }
         Status {
             synced: snapshot.is_some(),
-            readiness: assess_readiness(&self.config, &chain, snapshot, clock_slot, peer_count),
+            readiness,
             clock_slot,
             view_slot: snapshot.map(|snapshot| snapshot.view_slot),
             view_digest: snapshot.map(|snapshot| snapshot.view_digest),
@@ -75,7 +81,7 @@ impl StatusReader {
             justified: snapshot.map(|snapshot| snapshot.justified),
             finalized: snapshot.map(|snapshot| snapshot.finalized.checkpoint),
             stored_finalized: chain.stored_finalized,
-            history: self.read_history_status(),
+            history: self.read_history_status(find_share_end_slot(&chain, snapshot, signing)),
             validators: signing.into(),
             signature_scheme: self.config.signature_scheme,
             signatures_forgeable: self.config.signature_scheme == SignatureScheme::StandIn,
@@ -83,8 +89,11 @@ impl StatusReader {
         }
     }
 
-    fn read_history_status(&self) -> HistoryStatus {
-        let (coverage, progress) = (self.history.get_coverage(), *self.history_progress.borrow());
+    fn read_history_status(&self, share_end_slot: Option<Slot>) -> HistoryStatus {
+        // In this order, the coverage has at least the share that the progress describes.
+        let progress = *self.history_progress.borrow();
+        let coverage = self.history.get_coverage();
+        let anchor_slot = coverage.get_anchor_header().map(|header| header.slot);
         let ranges = coverage.get_verified_ranges().iter();
         let verified_ranges: Vec<_> = ranges.map(|range| (*range.start(), *range.end())).collect();
         // The estimate is from the last arrival, and means nothing once its sources are gone.
@@ -93,13 +102,12 @@ impl StatusReader {
             complete: coverage.is_complete(),
             blocks_complete: coverage.are_blocks_complete(),
             verified_slot_count: verified_ranges.iter().map(|(first, last)| last - first + 1).sum(),
-            anchor_slot: coverage.get_anchor_header().map(|header| header.slot),
+            anchor_slot,
             verified_ranges,
             share: coverage.get_share().to_string(),
-            share_complete: progress.share.is_complete
-                && progress.share.share == coverage.get_share()
-                && coverage.is_complete()
-                && coverage.are_blocks_complete(),
+            share_complete: share_end_slot.is_some_and(|slot| anchor_slot >= Some(slot))
+                && progress.share.is_stake_covered
+                && coverage.is_share_complete(),
             segments: SegmentStatus {
                 share_count: progress.share.segment_count,
                 stored_count: progress.share.stored_segment_count,
@@ -125,6 +133,18 @@ impl StatusReader {
             },
         }
     }
+}
+
+/// Returns the slot that a complete share reaches, or `None` while the network's finality or the node's keys are unknown.
+fn find_share_end_slot(
+    chain: &ChainStatus,
+    snapshot: Option<&ChainSnapshot>,
+    signing: SigningStatus,
+) -> Option<Slot> {
+    use NotSigningReason::{SignerStalled, SignerUnreachable};
+    let are_keys_known = !matches!(signing.reason, Some(SignerUnreachable | SignerStalled));
+    let snapshot = snapshot.filter(|_| are_keys_known && chain.readiness == Readiness::Current)?;
+    Some(snapshot.finalized.block.message.slot)
 }
 
 fn assess_readiness(

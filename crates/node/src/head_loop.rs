@@ -146,6 +146,7 @@ impl HeadLoop {
             self.channels.step_time = read_system_time();
             self.node.set_promised_slots(self.channels.history.get_promised_slots());
             self.node.run_step(&mut self.channels, &*self.clock)?;
+            self.channels.history.set_validators_changing(false);
             self.channels.send_remaining_commands().await?;
 
             let delay = self.node.get_next_deadline().saturating_sub((self.clock)()).min(MAX_SLEEP);
@@ -166,6 +167,8 @@ impl HeadLoop {
                 () = self.channels.disk_job_ended.notified() => {}
                 Some(query) = self.query_receiver.recv() => self.handle_query(query).await?,
                 Some(task) = self.signer_tasks.recv() => {
+                    // The task answers its client before the next step reports the keys.
+                    self.channels.history.set_validators_changing(true);
                     task(self.node.get_signer_mut()?, (self.clock)()).map_err(ProtocolError::from)?;
                 }
                 result = poll_fn(|context| timer.poll_deadline(context, deadline)),
@@ -265,6 +268,8 @@ impl Driver for HeadChannels {
     }
 
     fn report_head(&mut self, node: &Node, events: Vec<ChainEvent>) -> Result<(), NodeError> {
+        // Before the status lists new keys.
+        self.history.set_validators(node.get_staking_indices());
         let snapshot = node.get_snapshot();
         let is_synced = snapshot.is_some();
         let stored_finalized = Some(node.get_chain().get_finalized());
@@ -300,7 +305,6 @@ impl Driver for HeadChannels {
         let time = read_system_time();
         for event in events {
             if let ChainEvent::Finalized(anchor) = &event {
-                self.history.set_validators(node.get_staking_indices());
                 self.history.set_finalized(anchor.clone());
                 resize_memory_budget(anchor.state.get_validator_count());
                 // Finality frees the states of an epoch.

@@ -24,7 +24,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
 use crate::head_loop::{HeadChannels, HeadLoop};
-use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores, LocalStake};
+use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
 use crate::join::Join;
 use crate::key_hints::start_key_hints;
 use crate::keymanager::start_keymanager;
@@ -254,8 +254,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         stores,
         channels.history,
     )?;
-    history
-        .set_local_stake(LocalStake { node: derive_peer_id(keys.get_node_key()), indices: None });
+    history.set_local_node(derive_peer_id(keys.get_node_key()));
     log_start(&config, &network, listener.local_addr()?, &keys);
     let (context, api) = create_api_context(
         &options,

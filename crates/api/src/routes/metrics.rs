@@ -35,6 +35,7 @@ fn render_status(status: &Status) -> String {
         ("finalized_epoch", "", status.finalized.map(|checkpoint| checkpoint.epoch)),
         ("history_complete", "", Some(history.complete.into())),
         ("history_blocks_complete", "", Some(history.blocks_complete.into())),
+        ("history_share_complete", "", Some(history.share_complete.into())),
         ("local_validators", "", Some(validators.count)),
         ("local_validators_not_signing", &signing_label, Some(validators.not_signing_count)),
     ];

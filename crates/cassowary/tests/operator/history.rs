@@ -158,3 +158,21 @@ async fn light_client_reads_every_payload_from_a_joiner_that_keeps_none() {
     let metrics = String::from_utf8(joiner.client.get_bytes("/metrics").await.unwrap()).unwrap();
     assert!(metrics.contains(r#"cassowary_history_reads_total{outcome="fetched"}"#));
 }
+
+#[tokio::test]
+async fn share_is_complete_only_on_a_node_that_knows_the_finalized_chain() {
+    let workspace = Workspace::create_with("--nodes 2 --slot-ms 100 --genesis-delay 0").await;
+    let mut node = workspace.start_node("joiner", "").await;
+    node.wait_for_status(|status| status.history.share == "0.015625").await;
+    let start_slot = node.wait_for_status(|status| status.history.complete).await.clock_slot;
+    let status = node
+        .wait_for_status(|it| it.history.share_complete || it.clock_slot > start_slot + 16)
+        .await;
+    assert!(!status.history.share_complete, "{status:?}");
+
+    let options = format!("--peer {}", node.address);
+    let first_validator = workspace.start_node("node-0", &options).await;
+    let _processes = (first_validator, workspace.start_node("node-1", &options).await);
+    let status = node.wait_for_status(|status| status.history.share_complete).await;
+    assert!(status.synced, "{status:?}");
+}

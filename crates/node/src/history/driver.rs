@@ -100,7 +100,11 @@ async fn run_service(
                 _ = reply.send(outcome);
             }
         }
-        channels.progress.send_replace(service.get_progress());
+        channels.progress.send_modify(|progress| {
+            *progress = service.get_progress();
+            // Under this lock, so that it cannot undo what `HistoryHandle::change_stake` has cleared.
+            progress.share.is_stake_covered &= channels.stake.has_changed().is_ok_and(|it| !it);
+        });
 
         let deadline = service.get_deadline().map(|time| start_time + time);
         tokio::select! {
@@ -123,9 +127,12 @@ async fn run_service(
                     return Ok(());
                 }
                 if let Some(anchor) = channels.finalized.borrow_and_update().clone() {
-                    service.set_local_stake(channels.stake.borrow().clone());
+                    service.set_local_stake(channels.stake.borrow_and_update().clone());
                     service.set_finalized(anchor);
                 }
+            }
+            Ok(()) = channels.stake.changed() => {
+                service.set_local_stake(channels.stake.borrow_and_update().clone());
             }
             Some(slot) = channels.prioritized_slots.recv() => service.prioritize_slot(slot),
             Some(root) = channels.prioritized_roots.recv() => {

@@ -1,7 +1,7 @@
 //! Runs the history service on its own thread, and its jobs on low-priority worker threads.
 //!
 //! No method of `HistoryHandle` blocks, so the head path never waits for history. Workers exist
-//! only while there are jobs, and an idle service has no timer.
+//! only while there are jobs.
 
 mod driver;
 
@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use cassowary_api::ReadRequest;
 use cassowary_network::Channel;
-use cassowary_protocol::history::JobContext;
-pub use cassowary_protocol::history::LocalStake;
 pub use cassowary_protocol::history::{
     CheckpointError, DownloadOrder, HistoryProgress, HistoryStores, RootRequest,
 };
+use cassowary_protocol::history::{JobContext, LocalStake};
 use cassowary_state::{Anchor, Registry};
 use cassowary_storage::StorageError;
+use cassowary_types::p2p::PeerId;
 use cassowary_types::{Checkpoint, NetworkConfig, Slot, ValidatorIndex};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -65,7 +65,7 @@ pub struct HistoryHandle {
     prioritized_roots: mpsc::Sender<RootRequest>,
     reads: mpsc::Sender<ReadRequest>,
     checkpoint_requests: mpsc::Sender<CheckpointRequest>,
-    progress: watch::Receiver<HistoryProgress>,
+    progress: watch::Sender<HistoryProgress>,
     failure: watch::Receiver<Option<Arc<StorageError>>>,
 }
 
@@ -84,7 +84,7 @@ impl HistoryHandle {
         let (prioritized_roots, root_receiver) = mpsc::channel(MAX_QUEUED_PRIORITIZED_ROOTS);
         let (reads, read_receiver) = mpsc::channel(MAX_QUEUED_READS);
         let (checkpoint_requests, request_receiver) = mpsc::channel(1);
-        let (progress_sender, progress) = watch::channel(HistoryProgress::default());
+        let progress = watch::Sender::new(HistoryProgress::default());
         let (failure_sender, failure) = watch::channel(None);
         let channels = driver::Channels {
             network,
@@ -94,7 +94,7 @@ impl HistoryHandle {
             prioritized_roots: root_receiver,
             reads: read_receiver,
             checkpoint_requests: request_receiver,
-            progress: progress_sender,
+            progress: progress.clone(),
             failure: failure_sender,
         };
         let context = Arc::new(JobContext::new(config, stores));
@@ -125,7 +125,7 @@ impl HistoryHandle {
     }
 
     /// Returns `anchor`, which has not come from peers, once they have delivered its link to the stored
-    /// history or have failed to.
+    /// history.
     pub async fn download_link(&self, anchor: Anchor) -> Result<Anchor, CheckpointError> {
         self.run_download(Download::Link(anchor)).await
     }
@@ -144,15 +144,29 @@ impl HistoryHandle {
         self.finalized.send_replace(Some(anchor));
     }
 
-    /// Names the node and its first validators, whose stake each later `set_finalized` counts for the share.
-    pub fn set_local_stake(&self, stake: LocalStake) {
-        self.stake.send_replace(Some(stake));
+    /// Names the node, whose validators are unknown until `set_validators`.
+    pub fn set_local_node(&self, node: PeerId) {
+        self.stake.send_replace(Some(LocalStake { node, indices: None, is_changing: false }));
     }
 
-    /// Replaces the validators of `set_local_stake`.
+    /// Sets the validators whose stake decides the share. It is cheap if `indices` is the same `Arc` as before.
     pub fn set_validators(&self, indices: Option<Arc<[ValidatorIndex]>>) {
-        self.stake
-            .send_modify(|stake| stake.iter_mut().for_each(|it| it.indices = indices.clone()));
+        self.change_stake(|stake| {
+            let previous = std::mem::replace(&mut stake.indices, indices);
+            previous.as_ref().map(Arc::as_ptr) != stake.indices.as_ref().map(Arc::as_ptr)
+        });
+    }
+
+    /// See `LocalStake::is_changing`.
+    pub fn set_validators_changing(&self, is_changing: bool) {
+        self.change_stake(|it| std::mem::replace(&mut it.is_changing, is_changing) != is_changing);
+    }
+
+    /// If `change` returns true, no later read of the progress describes the previous stake as covered.
+    fn change_stake(&self, change: impl FnOnce(&mut LocalStake) -> bool) {
+        if self.stake.send_if_modified(|stake| stake.as_mut().is_some_and(change)) {
+            self.progress.send_modify(|progress| progress.share.is_stake_covered = false);
+        }
     }
 
     /// See `ShareStatus::promised_slots`.
@@ -176,7 +190,7 @@ impl HistoryHandle {
     }
 
     pub fn watch_progress(&self) -> watch::Receiver<HistoryProgress> {
-        self.progress.clone()
+        self.progress.subscribe()
     }
 
     /// Resolves when a write has failed, which stops the service and must stop the node.

@@ -98,7 +98,8 @@ impl Backfill {
     }
 
     pub fn get_progress(&self) -> HistoryProgress {
-        HistoryProgress { has_source: self.items.has_source(), ..self.progress }
+        let (has_source, is_awaiting_link) = (self.items.has_source(), self.link.is_some());
+        HistoryProgress { has_source, is_awaiting_link, ..self.progress }
     }
 
     pub fn set_finalized(&mut self, anchor: Anchor) {
@@ -119,10 +120,9 @@ impl Backfill {
         (self.coverage_version, self.next_refresh_time) = (None, now);
     }
 
-    /// Returns the download of the link once it has succeeded or timed out.
+    /// Returns the download of the link once it has its records.
     pub fn take_finished_link(&mut self, now: Timestamp) -> Option<LinkDownload> {
-        let has_source = self.items.has_source();
-        let link = self.link.take_if(|link| link.poll_finished(has_source, now))?;
+        let link = self.link.take_if(|link| link.poll_finished(now))?;
         self.items.set_missing(Inventory::default(), &Inventory::default(), now);
         (self.anchor, self.coverage_version) = (None, None);
         Some(link)
@@ -231,7 +231,7 @@ impl Backfill {
                 link.records = Some(records);
                 self.items.handle_verified(id, true, now);
             }
-            // The response to a link's request has arrived after its timeout.
+            // A second response to a link's request has arrived after the first.
             _ if self.anchor.is_none() => self.items.handle_failure(id, Failure::Obsolete, now),
             (_, item) => self.unwritten.push((id, item)),
         }
@@ -264,7 +264,7 @@ impl Backfill {
             .into_iter()
             .chain(self.items.get_deadline())
             .chain(self.meter.get_deadline())
-            .chain(self.link.as_ref().map(LinkDownload::get_deadline))
+            .chain(self.link.as_ref().map(|link| link.next_warning_at))
             .min()
     }
 
@@ -414,10 +414,12 @@ impl Backfill {
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
         let (urgent, deferred) = match &self.link {
             Some(link) => (link.list_missing(), Inventory::default()),
+            None if coverage.is_at_reserve() => Default::default(),
             None if is_anchor_current => (missing.urgent.clone(), missing.deferred.clone()),
             None => Default::default(),
         };
         self.assemblies.retain(|target| match target {
+            _ if coverage.is_at_reserve() && self.link.is_none() => false,
             FetchTarget::Payload(slot) => missing.has_payload(slot),
             FetchTarget::Blocks(_) => {
                 let item = target.get_item();

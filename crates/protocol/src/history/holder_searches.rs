@@ -44,7 +44,7 @@ fn take_next_segments(
 }
 
 impl SearchPlanner {
-    /// Call it at each new finalized checkpoint.
+    /// Call it once an epoch.
     pub fn renew_surplus_searches(&mut self) {
         self.surplus_search_budget = SURPLUS_SEARCHES_PER_EPOCH;
     }

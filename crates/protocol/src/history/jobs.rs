@@ -12,7 +12,8 @@ use cassowary_history::messages::{
 use cassowary_history::{HistoryAnchor, VerifiedRecords, VerifyError, compress_blocks};
 use cassowary_state::{Anchor, BeaconState, Registry};
 use cassowary_storage::{
-    ChainStore, HistoryError, HistoryReader, HistoryStore, SnapshotStore, StorageError,
+    ChainStore, DiskSpace, HistoryError, HistoryReader, HistoryStore, ShareUpdate, SnapshotStore,
+    StorageError,
 };
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::p2p::{InboundId, MAX_FINALIZED_BLOCKS_RESPONSE_BYTES, Refusal, RequestId};
@@ -39,7 +40,9 @@ pub struct HistoryStores {
 pub struct JobContext {
     pub(super) config: NetworkConfig,
     /// The service runs one write job at a time, so only a `ShareTask` competes for this lock.
-    store: Mutex<HistoryStore>,
+    pub(super) store: Mutex<HistoryStore>,
+    /// The newest one. A job applies it under the lock of `store` before it deletes anything.
+    pub(super) share_update: Mutex<Option<ShareUpdate>>,
     pub(crate) reader: HistoryReader,
     pub(super) snapshots: SnapshotStore,
     pub(super) chain: ChainStore,
@@ -142,7 +145,7 @@ impl Job {
                 missing: context.find_missing_snapshot(&finalized, skipped_count),
                 registry: finalized.state.get_registry().clone(),
             },
-            Task::UpdateShare(task) => Outcome::ShareUpdated(task.run(&context.store)),
+            Task::UpdateShare(task) => Outcome::ShareUpdated(task.run(context)),
             Task::Scrub { start_slot } => {
                 let next_slot = (context.reader.scrub(start_slot, SCRUB_STEP_BYTES)).inspect_err(
                     |error| tracing::warn!(%error, start_slot, "cannot scrub history"),
@@ -172,8 +175,8 @@ fn convert_to_refusal(error: HistoryError) -> Refusal {
 impl JobContext {
     pub fn new(config: NetworkConfig, stores: HistoryStores) -> Self {
         let HistoryStores { history, snapshots, chain } = stores;
-        let (reader, link) = (history.get_reader(), Mutex::default());
-        Self { config, reader, store: history.into(), snapshots, chain, link }
+        let (reader, (link, share_update)) = (history.get_reader(), Default::default());
+        Self { config, reader, store: history.into(), share_update, snapshots, chain, link }
     }
 
     fn get_finalized_slot(&self) -> Slot {
@@ -208,6 +211,8 @@ impl JobContext {
         let mut request_ids = Vec::with_capacity(items.len());
         for (id, item) in items {
             match &item {
+                // Backfill lists it as missing again, and pauses.
+                _ if store.measure_space()?.is_some_and(DiskSpace::is_at_reserve) => {}
                 VerifiedItem::Records(records) => store.put_records(records)?,
                 VerifiedItem::Chunk(chunk) => store.put_chunk(chunk)?,
                 // The records can have grown since the request, which is then repeated.
@@ -226,6 +231,9 @@ impl JobContext {
             store.commit()?;
         }
         if let Some(anchor) = &finalized {
+            // An explicit retention deletes what the new anchor expires.
+            let update = *self.share_update.lock();
+            update.map(|update| store.update_share(update)).transpose()?;
             let history_anchor = Arc::new(HistoryAnchor::new(anchor, &self.config));
             self.chain.prune_archived(store.archive(history_anchor, &self.chain)?);
             let epoch = anchor.checkpoint.epoch;

@@ -1,8 +1,8 @@
 //! The download of the one chunk that links the stored history to a distant checkpoint.
 //!
 //! The state of that checkpoint has one hash for the stored anchor's unfinished period, so only a peer's
-//! branch proves the stored slots of that period. The node adopts the checkpoint once it has the branch, so
-//! that no verified slot loses its proof. If no peer delivers it, the node goes on and backfill fetches it.
+//! branch proves the stored slots of that period. The node adopts the checkpoint only once it has the branch, so
+//! that no verified slot loses its proof. Every node keeps the records, so any honest peer can end the wait.
 
 use std::time::Duration;
 
@@ -11,23 +11,19 @@ use cassowary_history::backfill::{Inventory, Item, ItemKind};
 use cassowary_state::Anchor;
 use cassowary_types::Timestamp;
 
-/// How long the node waits while no peer announces the chunk.
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Bounds the wait for peers that announce the chunk and do not deliver it.
-const TOTAL_TIMEOUT: Duration = Duration::from_secs(60);
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(super) struct LinkDownload {
     pub anchor: Anchor,
     pub records: Option<Box<VerifiedRecords>>,
     index: u64,
-    start_time: Timestamp,
-    /// When a peer was last seen to announce the chunk.
-    source_time: Timestamp,
+    pub next_warning_at: Timestamp,
 }
 
 impl LinkDownload {
     pub fn new(anchor: Anchor, index: u64, now: Timestamp) -> Self {
-        Self { anchor, records: None, index, start_time: now, source_time: now }
+        Self { anchor, records: None, index, next_warning_at: now + FIRST_WARNING_DELAY }
     }
 
     pub fn list_missing(&self) -> Inventory {
@@ -36,14 +32,14 @@ impl LinkDownload {
         missing
     }
 
-    pub fn get_deadline(&self) -> Timestamp {
-        (self.source_time + SOURCE_TIMEOUT).min(self.start_time + TOTAL_TIMEOUT)
-    }
-
-    pub fn poll_finished(&mut self, has_source: bool, now: Timestamp) -> bool {
-        if has_source {
-            self.source_time = now;
+    pub fn poll_finished(&mut self, now: Timestamp) -> bool {
+        if self.records.is_none() && now >= self.next_warning_at {
+            self.next_warning_at = now + WARNING_INTERVAL;
+            tracing::warn!(index = self.index, "{LINK_WAIT_DESCRIPTION}");
         }
-        self.records.is_some() || now >= self.get_deadline()
+        self.records.is_some()
     }
 }
+
+pub const LINK_WAIT_DESCRIPTION: &str = "no peer has delivered the chunk that links the stored history to the \
+    checkpoint; add a --peer that has verified its history";

@@ -40,7 +40,7 @@ use cassowary_history::checkpoint::{CheckpointDownload, Span};
 use cassowary_history::download::{Failure, MAX_PIECE_RESPONSE_BYTES};
 use cassowary_state::{Anchor, MAX_MANIFEST_BYTES, MAX_PIECE_BYTES, Registry};
 use cassowary_storage::StorageError;
-use cassowary_types::constants::MAX_BLOCK_BYTES;
+use cassowary_types::constants::{MAX_BLOCK_BYTES, SLOTS_PER_EPOCH};
 use cassowary_types::p2p::{NetworkEvent, PeerId, Refusal, RequestError, RequestId};
 use cassowary_types::{Checkpoint, Slot, Timestamp};
 pub use root_queue::RootRequest;
@@ -53,9 +53,10 @@ pub use self::disk_forecast::DiskForecast;
 pub use self::fetcher::{Fetched, Fetcher};
 use self::header_lookup::HeaderLookups;
 pub use self::holder_searches::SearchPlanner;
-pub use self::holders::Holders;
+pub use self::holders::{Holders, MIN_ANNOUNCED_COPIES};
 pub use self::jobs::{HistoryStores, Job, JobContext, JobResult};
 use self::jobs::{Outcome, Task};
+pub use self::link::LINK_WAIT_DESCRIPTION;
 use self::link::LinkDownload;
 use self::older_states::{MissingSnapshot, SnapshotPlanner};
 pub use self::outbox::Output;
@@ -67,7 +68,7 @@ use self::replay::ReplayBase;
 use self::scrubber::Scrubber;
 use self::server::Server;
 use self::shares::Shares;
-pub use self::shares::{LocalStake, MIN_ANNOUNCED_COPIES, ShareStatus};
+pub use self::shares::{LocalStake, ShareStatus};
 use self::transfer::PieceRequest;
 
 // A checkpoint's pieces must fit the limit of a response.
@@ -94,6 +95,8 @@ pub struct HistoryService {
     scrubber: Scrubber,
     shares: Shares,
     reads: Reads,
+    /// When `start_epoch_work` is due without a finalization. The next poll sets it if it is `None`.
+    next_epoch_work_at: Option<Timestamp>,
     deadline: Option<Timestamp>,
 }
 
@@ -117,6 +120,7 @@ impl HistoryService {
             retained_span: None,
             is_writing_snapshot: false,
             snapshot_planner: SnapshotPlanner::default(),
+            next_epoch_work_at: None,
             deadline: None,
         }
     }
@@ -141,18 +145,13 @@ impl HistoryService {
 
     fn poll_link_download(&mut self, now: Timestamp) {
         let Some(link) = self.backfill.take_finished_link(now) else { return };
-        if link.records.is_none() {
-            tracing::warn!(
-                "no peer has delivered the link; the stored slots of its period are not served until one does"
-            );
-        }
         *self.context.link.lock() = link.records.map(|it| (link.anchor.checkpoint.root, it));
         self.outbox.push(Output::Checkpoint(Ok(link.anchor)));
     }
 
-    /// Sets the validators whose stake the next `set_finalized` counts for the share.
+    /// Sets the validators whose finalized stake decides the share. Call it whenever they change.
     pub fn set_local_stake(&mut self, stake: Option<LocalStake>) {
-        self.shares.stake = stake;
+        self.shares.set_stake(stake, &self.context);
     }
 
     /// Reports the anchor that the chain store has durably finalized.
@@ -160,9 +159,24 @@ impl HistoryService {
         self.server.uploads.set_validator_count(anchor.state.get_validator_count());
         self.server.states.set_finalized(anchor.clone());
         self.backfill.set_finalized(anchor.clone());
+        self.shares.set_finalized(anchor.clone(), &self.context);
+        (self.snapshot_planner.finalized, self.next_epoch_work_at) = (Some(anchor), None);
+        self.start_epoch_work();
+    }
+
+    /// Starts the background work that has a budget for each epoch.
+    fn start_epoch_work(&mut self) {
         self.scrubber.request_steps();
-        self.shares.set_finalized(&anchor, &self.context.config);
-        self.snapshot_planner.finalized = Some(anchor);
+        self.shares.renew_surplus_searches();
+    }
+
+    /// Continues that work once an epoch, after a finalization has been overdue for an epoch.
+    fn poll_epoch_work(&mut self, now: Timestamp) {
+        let epoch_duration = self.context.config.get_slot_duration() * SLOTS_PER_EPOCH as u32;
+        if now >= *self.next_epoch_work_at.get_or_insert(now + 2 * epoch_duration) {
+            self.next_epoch_work_at = Some(now + epoch_duration);
+            self.start_epoch_work();
+        }
     }
 
     fn is_downloading_anchor(&self) -> bool {
@@ -171,7 +185,9 @@ impl HistoryService {
 
     fn plan_older_snapshot(&mut self) {
         let Some(task) = self.snapshot_planner.take_task() else { return };
-        if !self.is_writing_snapshot && self.context.reader.get_coverage().are_records_complete() {
+        let coverage = self.context.reader.get_coverage();
+        if !self.is_writing_snapshot && coverage.are_records_complete() && !coverage.is_at_reserve()
+        {
             self.is_writing_snapshot = true;
             self.outbox.start_job(task);
         }
@@ -218,7 +234,7 @@ impl HistoryService {
         HistoryProgress { share: self.shares.get_status(), ..self.backfill.get_progress() }
     }
 
-    /// Returns when `poll_outputs` must be called if no input arrives. `None` while idle.
+    /// Returns when `poll_outputs` must be called if no input arrives. `None` before the first poll.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.deadline
     }
@@ -313,6 +329,11 @@ impl HistoryService {
             Purpose::Checkpoint(route, query) => {
                 self.handle_checkpoint_response((id, peer), (route, query), result, now)?;
             }
+            Purpose::Probe { expiry_time } => {
+                if result.is_ok() && self.holders.handle_probe_response(peer, expiry_time, now) {
+                    self.shares.handle_new_holder();
+                }
+            }
             Purpose::Availability { .. } => {}
         }
         Ok(())
@@ -378,6 +399,7 @@ impl HistoryService {
 
     /// Returns what to do now. Call it after each batch of inputs, and at `get_deadline`.
     pub fn poll_outputs(&mut self, now: Timestamp) -> Vec<Output> {
+        self.poll_epoch_work(now);
         self.plan_older_snapshot();
         self.poll_checkpoint_download(now);
         self.poll_link_download(now);
@@ -387,7 +409,7 @@ impl HistoryService {
         let received_bytes = self.backfill.get_progress().downloaded_bytes;
         self.shares.poll(
             &self.context.reader,
-            &self.holders,
+            &mut self.holders,
             received_bytes,
             &mut self.outbox,
             now,
@@ -402,6 +424,7 @@ impl HistoryService {
             self.backfill.get_deadline(),
             self.server.get_deadline(),
             self.reads.get_deadline(),
+            self.next_epoch_work_at,
             self.shares.get_deadline(&self.context.reader),
         ];
         self.deadline = deadlines.into_iter().flatten().min();

@@ -11,7 +11,7 @@ use cassowary_state::Anchor;
 use cassowary_types::p2p::{
     InboundId, NetworkCommand, Offense, OutboundRequest, PeerId, Refusal, RequestId, Service,
 };
-use cassowary_types::{Encode, Root};
+use cassowary_types::{Encode, Root, Timestamp};
 
 use super::checkpoints::CheckpointQuery;
 use super::jobs::{Job, Task};
@@ -34,12 +34,13 @@ pub(super) enum Purpose {
     Piece(PieceRequest),
     Checkpoint(Route, CheckpointQuery),
     Header(Root),
+    Probe { expiry_time: Timestamp },
 }
 
 #[derive(Default)]
 pub(super) struct Outbox {
     outputs: Vec<Output>,
-    /// Bounded by the limits of the trackers and of `HeaderLookups`.
+    /// Bounded by the limits of the trackers and of `HeaderLookups`, and by a probe for each peer.
     purposes: BTreeMap<RequestId, Purpose>,
     next_request_id: u64,
     id_range_count: u64,

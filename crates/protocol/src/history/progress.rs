@@ -23,6 +23,8 @@ pub struct HistoryProgress {
     pub are_blocks_complete: bool,
     /// Whether a connected peer announces any of the missing items.
     pub has_source: bool,
+    /// Whether the start waits for the chunk that links the stored history to a distant checkpoint.
+    pub is_awaiting_link: bool,
     /// The chunks whose records are missing.
     pub missing_chunk_count: u64,
     /// The chunks whose records are stored, and whose required blocks are not.

@@ -1,8 +1,8 @@
 //! Schedules the reads that find damaged history before a client does.
 //!
 //! A start reads `START_STEP_COUNT` steps without a pause, from the newest slot backwards, because a crash or a
-//! restore is most likely to have damaged recent files. Each finalized checkpoint then adds a few steps, so the scrub
-//! needs no timer, and a start costs the same at any size of the share.
+//! restore is most likely to have damaged recent files. Each epoch then adds a few steps, so a start costs the same
+//! at any size of the share.
 
 use cassowary_storage::HistoryReader;
 use cassowary_types::Slot;
@@ -50,7 +50,7 @@ impl Scrubber {
         }
     }
 
-    /// `next_slot` is `None` at the end of a pass. The next one waits for a finalized checkpoint.
+    /// `next_slot` is `None` at the end of a pass. The next one waits for `request_steps`.
     pub fn finish_step(&mut self, next_slot: Option<Slot>) {
         (self.next_slot, self.is_running) = (next_slot.unwrap_or(Slot::MAX), false);
         self.finished_step_count = self.finished_step_count.saturating_add(1);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cassowary_state::Anchor;
 use cassowary_storage::{
-    DiskSpace, HistoryError, HistoryReader, HistoryStore, ShareReport, ShareUpdate, StorageError,
+    DiskSpace, HistoryError, HistoryReader, ShareReport, ShareUpdate, Staker, StorageError,
     get_served_epoch_count,
 };
 use cassowary_types::constants::SLOTS_PER_CHUNK;
@@ -19,22 +19,21 @@ use metrics::gauge;
 use super::disk_forecast::{DiskForecast, GrowthMeter};
 use super::holder_searches::SearchPlanner;
 use super::holders::Holders;
-use super::jobs::Task;
+use super::jobs::{JobContext, Task};
 use super::outbox::Outbox;
 
-/// A default deletes a segment only while this many connected peers announce it, so never down to a single copy.
-/// Announcements are unproven, so they never suffice: see `is_segment_promised`.
-pub const MIN_ANNOUNCED_COPIES: usize = 2;
 /// The least time between two jobs, each of which visits every segment.
 const MIN_JOB_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The validators for which a node signs, also through a signer.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LocalStake {
     pub node: PeerId,
     /// `None` while they are unknown.
     pub indices: Option<Arc<[ValidatorIndex]>>,
+    /// Whether a client may already know of a change that `indices` lacks.
+    pub is_changing: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,6 +42,8 @@ pub struct ShareStatus {
     pub share: Share,
     /// What the node's stake implies. An explicit share can be lower.
     pub default_share: Share,
+    /// Whether the stored share is at least that of the stake of the current `LocalStake`.
+    pub is_stake_covered: bool,
     pub is_complete: bool,
     pub segment_count: u64,
     pub stored_segment_count: u64,
@@ -56,11 +57,11 @@ pub struct ShareStatus {
 }
 
 pub(super) struct ShareTask {
-    update: ShareUpdate,
     announced_segments: Vec<Segment>,
 }
 
 pub(super) struct ShareOutcome {
+    update: Option<ShareUpdate>,
     report: ShareReport,
     space: Option<DiskSpace>,
     coverage_version: u64,
@@ -81,25 +82,25 @@ fn read_promise(reader: &HistoryReader, segment: Segment) -> Option<bool> {
 }
 
 impl ShareTask {
-    pub fn run(
-        self,
-        store: &parking_lot::Mutex<HistoryStore>,
-    ) -> Result<ShareOutcome, StorageError> {
-        let reader = store.lock().get_reader();
+    pub fn run(self, context: &JobContext) -> Result<ShareOutcome, StorageError> {
+        let reader = &context.reader;
         let (mut released_segments, mut unpromised_segments) = (Vec::new(), Vec::new());
         for segment in self.announced_segments {
-            match read_promise(&reader, segment) {
+            match read_promise(reader, segment) {
                 Some(true) => released_segments.push(segment),
                 Some(false) => unpromised_segments.push(segment),
                 None => {}
             }
         }
-        let mut store = store.lock();
-        let space = store.update_share(self.update)?;
+        let mut store = context.store.lock();
+        let update = *context.share_update.lock();
+        let space = update.map_or(Ok(None), |update| store.update_share(update))?;
+        store.commit_invalidations()?;
         store.prune(&released_segments)?;
         let coverage = reader.get_coverage();
         drop(store);
         Ok(ShareOutcome {
+            update,
             report: coverage.build_share_report(),
             space,
             coverage_version: coverage.get_version(),
@@ -122,7 +123,8 @@ fn create_update(
     ShareUpdate {
         default_share: indices
             .map(|_| Share::from_stake(own_stake, state.compute_total_vote_weight())),
-        staking_node: stake.filter(|_| own_stake > 0).map(|stake| stake.node),
+        staker: (stake.zip(indices).filter(|_| own_stake > 0))
+            .map(|(stake, indices)| Staker::new(stake.node, indices)),
         first_archived_slot: config.schedule.get_first_archived_payload_slot(state.get_rules()),
         served_epoch_count: get_served_epoch_count(anchor),
     }
@@ -130,9 +132,12 @@ fn create_update(
 
 #[derive(Default)]
 pub(super) struct Shares {
-    pub stake: Option<LocalStake>,
-    /// From the newest finalized anchor.
+    stake: Option<LocalStake>,
+    finalized: Option<Anchor>,
+    /// From `stake` and `finalized`.
     update: Option<ShareUpdate>,
+    /// The one that `report` describes.
+    applied_update: Option<ShareUpdate>,
     report: ShareReport,
     /// Surplus that the stake has not promised to keep. It stays, and `report` leaves it out.
     unpromised_segments: BTreeSet<Segment>,
@@ -140,11 +145,11 @@ pub(super) struct Shares {
     /// The version of the coverage that `report` describes. `None` makes a job due.
     coverage_version: Option<u64>,
     is_running: bool,
-    /// Whether a finalized anchor has arrived since the running job began.
-    is_update_new: bool,
     /// Whether the holders or the surplus have changed since they were compared.
     is_surplus_unchecked: bool,
     next_job_at: Timestamp,
+    /// Other programs fill the disk too, so a job measures it in every slot.
+    next_measurement_at: Timestamp,
     planner: SearchPlanner,
     growth_meter: GrowthMeter,
     disk: Option<DiskForecast>,
@@ -152,10 +157,25 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    pub fn set_finalized(&mut self, anchor: &Anchor, config: &NetworkConfig) {
-        (self.update, self.is_update_new) =
-            (Some(create_update(anchor, self.stake.as_ref(), config)), true);
+    pub fn set_finalized(&mut self, anchor: Anchor, context: &JobContext) {
+        self.finalized = Some(anchor);
+        self.refresh_update(context);
+    }
+
+    pub fn set_stake(&mut self, stake: Option<LocalStake>, context: &JobContext) {
+        self.stake = stake;
+        self.refresh_update(context);
+    }
+
+    fn refresh_update(&mut self, context: &JobContext) {
+        let (anchor, stake) = (self.finalized.as_ref(), self.stake.as_ref());
+        self.update = anchor.map(|anchor| create_update(anchor, stake, &context.config));
+        *context.share_update.lock() = self.update;
+    }
+
+    pub fn renew_surplus_searches(&mut self) {
         self.planner.renew_surplus_searches();
+        self.handle_new_holder();
     }
 
     pub fn handle_new_holder(&mut self) {
@@ -169,11 +189,19 @@ impl Shares {
             true => (report.promised_slots.start, report.promised_slots.end),
             false => (0, 0),
         };
+        let is_covered = |update: ShareUpdate| {
+            (update.default_share)
+                .is_some_and(|share| update.staker.is_none() || share <= report.record.share)
+        };
+        let is_stake_covered = self.update == self.applied_update
+            && self.update.is_some_and(is_covered)
+            && !self.stake.as_ref().is_some_and(|stake| stake.is_changing);
         ShareStatus {
+            is_stake_covered,
             share: report.record.share,
             default_share: default_share.unwrap_or(Share::NONE),
             promised_slots,
-            is_complete: report.is_complete,
+            is_complete: is_stake_covered && report.is_complete,
             segment_count: report.segment_count,
             stored_segment_count: report.stored_segment_count,
             missing_segment_count: report.missing_segments.len() as u64,
@@ -184,15 +212,17 @@ impl Shares {
     }
 
     fn is_report_outdated(&self, reader: &HistoryReader) -> bool {
-        self.is_update_new || self.coverage_version != Some(reader.get_coverage().get_version())
+        self.update != self.applied_update
+            || self.coverage_version != Some(reader.get_coverage().get_version())
     }
 
     pub fn get_deadline(&self, reader: &HistoryReader) -> Option<Timestamp> {
-        let is_job_due = self.update.is_some()
-            && !self.is_running
-            && (self.is_surplus_unchecked || self.is_report_outdated(reader));
-        is_job_due
-            .then_some(self.next_job_at)
+        let job_time = match self.is_surplus_unchecked || self.is_report_outdated(reader) {
+            true => self.next_job_at,
+            false => self.next_job_at.max(self.next_measurement_at),
+        };
+        (self.update.is_some() && !self.is_running)
+            .then_some(job_time)
             .into_iter()
             .chain(self.planner.get_deadline(&self.report))
             .min()
@@ -201,7 +231,7 @@ impl Shares {
     pub fn poll(
         &mut self,
         reader: &HistoryReader,
-        holders: &Holders,
+        holders: &mut Holders,
         received_bytes: u64,
         outbox: &mut Outbox,
         now: Timestamp,
@@ -210,16 +240,16 @@ impl Shares {
         if !self.is_running && now >= self.next_job_at {
             let is_outdated = self.is_report_outdated(reader);
             let is_checked = std::mem::take(&mut self.is_surplus_unchecked) || is_outdated;
+            // Without the node's stake, any segment can belong to its share.
+            let may_delete = is_checked && update.default_share.is_some();
             let surplus_segments =
-                self.report.surplus_segments.iter().copied().take_while(|_| is_checked);
+                self.report.surplus_segments.iter().copied().take_while(|_| may_delete);
             let announced_segments = Vec::from_iter(
-                surplus_segments
-                    .filter(|it| holders.count_public_copies(*it) >= MIN_ANNOUNCED_COPIES),
+                surplus_segments.filter(|it| holders.confirm_copies(*it, outbox, now)),
             );
-            if is_outdated || !announced_segments.is_empty() {
-                (self.is_running, self.is_update_new, self.next_job_at) =
-                    (true, false, now + MIN_JOB_INTERVAL);
-                outbox.start_job(Task::UpdateShare(ShareTask { update, announced_segments }));
+            if is_outdated || !announced_segments.is_empty() || now >= self.next_measurement_at {
+                (self.is_running, self.next_job_at) = (true, now + MIN_JOB_INTERVAL);
+                outbox.start_job(Task::UpdateShare(ShareTask { announced_segments }));
             }
         }
         if std::mem::replace(&mut self.advertised, self.report.record) != self.report.record {
@@ -241,6 +271,8 @@ impl Shares {
         self.unpromised_segments.extend(outcome.unpromised_segments);
         self.report.surplus_segments.retain(|segment| !self.unpromised_segments.contains(segment));
         (self.is_running, self.coverage_version) = (false, Some(outcome.coverage_version));
+        (self.applied_update, self.next_measurement_at) =
+            (outcome.update, now + config.get_slot_duration());
         self.is_surplus_unchecked |= self.report.surplus_segments != previous.surplus_segments;
         let record_space = |space| {
             self.growth_meter.record_space(space, received_bytes, config.get_slot_duration(), now)
@@ -265,7 +297,7 @@ impl Shares {
             tracing::error!(
                 available_bytes,
                 reserve_bytes,
-                "the disk is at its reserve, so the node keeps only those new segments that too few others keep; it \
+                "the disk is at its reserve, so the node downloads no history, and keeps only those new segments that too few others keep; it \
                  resumes once twice the reserve is free"
             );
         } else if disk.is_urgent {
@@ -286,7 +318,6 @@ impl Shares {
         let status = self.get_status();
         gauge!("cassowary_history_share").set(self.report.record.share.get_fraction());
         gauge!("cassowary_history_default_share").set(status.default_share.get_fraction());
-        gauge!("cassowary_history_share_complete").set(u8::from(status.is_complete));
         gauge!("cassowary_history_missing_segments").set(status.missing_segment_count as f64);
         gauge!("cassowary_history_surplus_segments").set(status.surplus_segment_count as f64);
         gauge!("cassowary_disk_at_reserve").set(u8::from(status.is_at_reserve));

@@ -21,6 +21,8 @@ use crate::DiskFile;
 pub struct HistoryCoverage {
     pub(super) options: HistoryOptions,
     pub(super) shares: SharePolicy,
+    /// Whether less than the reserve was free at the last measurement.
+    pub(super) is_at_reserve: bool,
     pub(super) anchor: Option<Arc<AnchorData>>,
     /// By period. A manifest is copied on write.
     pub(super) manifests: Vec<Arc<PeriodManifest>>,
@@ -33,6 +35,7 @@ pub struct HistoryCoverage {
     are_records_complete: bool,
     are_blocks_complete: bool,
     is_complete: bool,
+    is_share_complete: bool,
 }
 
 /// Appends `slots` to `ranges`, or extends the last range if they touch.
@@ -91,6 +94,16 @@ impl HistoryCoverage {
     /// Returns whether `are_records_complete`, and every required block is stored too.
     pub fn are_blocks_complete(&self) -> bool {
         self.are_blocks_complete
+    }
+
+    /// Returns whether `is_complete` and `are_blocks_complete`, and every payload of the stored share is stored too.
+    pub fn is_share_complete(&self) -> bool {
+        self.is_share_complete
+    }
+
+    /// Returns whether the disk has no space for a download.
+    pub fn is_at_reserve(&self) -> bool {
+        self.is_at_reserve
     }
 
     /// Returns whether every block from genesis to the anchor is stored.
@@ -409,6 +422,11 @@ impl HistoryCoverage {
             && !self.iter_mask(0, |masks| masks.damaged).any(|index| {
                 self.has_damaged_blocks(index) && self.find_missing_blocks(index).is_some()
             });
+        let is_share_complete = is_complete
+            && are_blocks_complete
+            && !self.shares.is_full()
+            && !self.shares.is_awaiting_update
+            && self.iter_missing_share_payloads().next().is_none();
         let verified_ranges = self.collect_verified_ranges();
         Arc::new(Self {
             version,
@@ -416,6 +434,7 @@ impl HistoryCoverage {
             are_records_complete,
             are_blocks_complete,
             is_complete,
+            is_share_complete,
             ..self.clone()
         })
     }

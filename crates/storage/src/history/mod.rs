@@ -39,7 +39,7 @@ pub use period_file::{PERIOD_FILE_VERSION, PeriodFileError, PeriodFileHeader};
 pub use reader::HistoryReader;
 pub use retention::{Retention, RetentionOptions, ShareOption, mark_history_unseeded};
 pub use segments::ShareReport;
-pub use share_policy::ShareUpdate;
+pub use share_policy::{ShareUpdate, Staker};
 pub use store::{BlockSource, HistoryStore};
 pub use transfer::{ImportReport, ItemCounts, OfflineHistory};
 

@@ -144,10 +144,7 @@ impl HistoryCoverage {
         missing_segments.extend(&old_missing_segments);
         ShareReport {
             record,
-            is_complete: self.is_complete()
-                && missing_segments.is_empty()
-                && !policy.is_full()
-                && !policy.is_awaiting_update,
+            is_complete: self.is_share_complete(),
             are_records_complete: self.are_records_complete(),
             segment_count: own_segments.len() as u64,
             stored_segment_count: (own_segments.len() - absent_segments.len()) as u64,

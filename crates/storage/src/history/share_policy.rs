@@ -1,5 +1,6 @@
 //! A node's share and retentions, as its history directory stores them. See `docs/shares.md`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cassowary_history::get_root_prefix;
@@ -7,7 +8,7 @@ use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_EPOCH};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::PeerId;
 use cassowary_types::share::{Segment, Share, get_segment};
-use cassowary_types::{Root, Slot, get_epoch, get_start_slot};
+use cassowary_types::{Encode, Root, Slot, ValidatorIndex, get_epoch, get_start_slot};
 
 use super::Retention;
 use super::limits::AUTO_PAYLOAD_RETENTION_SLOTS;
@@ -32,13 +33,36 @@ pub(super) enum Disposition {
     Expired,
 }
 
+/// The owner of a seed: a prefix of a node's identity, and one of the hash of its validators. Release 0.6.0 stored the
+/// whole identity in these bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
+pub struct Staker {
+    node_prefix: [u8; 16],
+    validators_prefix: [u8; 16],
+}
+
+impl Staker {
+    pub fn new(PeerId(node): PeerId, indices: &[ValidatorIndex]) -> Self {
+        let hash = hash_parts(&[&BTreeSet::from_iter(indices.iter().copied()).as_ssz_bytes()]);
+        let get_prefix = |root: Root| std::array::from_fn(|index| root[index]);
+        Self { node_prefix: get_prefix(node), validators_prefix: get_prefix(hash) }
+    }
+
+    /// A node can change its validators, and validators can move to another `node_key`. Only both make another staker.
+    fn is_successor_of(self, previous: Self) -> bool {
+        previous == Self::default()
+            || self.node_prefix == previous.node_prefix
+            || self.validators_prefix == previous.validators_prefix
+    }
+}
+
 /// What the finalized state and the node's keys imply for its share.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShareUpdate {
     /// `None` while the node does not know its validators.
     pub default_share: Option<Share>,
-    /// The identity of the node, if it has stake.
-    pub staking_node: Option<PeerId>,
+    /// `None` if the node has no stake.
+    pub staker: Option<Staker>,
     pub first_archived_slot: Option<Slot>,
     pub served_epoch_count: u64,
 }
@@ -47,8 +71,8 @@ pub struct ShareUpdate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 pub(super) struct SharePolicy {
     pub seed: u64,
-    /// The identity under which `seed` first had stake, or zero.
-    seed_owner: Root,
+    /// The last one with stake under `seed`, or the default.
+    seed_owner: Staker,
     pub share: Share,
     /// An explicit share does not follow the stake.
     pub is_share_explicit: bool,
@@ -72,7 +96,7 @@ impl Default for SharePolicy {
     fn default() -> Self {
         Self {
             seed: 0,
-            seed_owner: Root::ZERO,
+            seed_owner: Staker::default(),
             share: Share::NONE,
             is_share_explicit: false,
             block_retention: Retention::All,
@@ -132,13 +156,13 @@ impl SharePolicy {
                 *slot = end_slot;
             }
         }
-        if let Some(PeerId(owner)) = update.staking_node {
+        if let Some(owner) = update.staker {
             // The loss bound needs independent seeds, and operators copy data directories to start further nodes.
-            if !self.seed_owner.is_zero() && self.seed_owner != owner {
+            if !owner.is_successor_of(self.seed_owner) {
                 tracing::warn!(
                     "another node with stake has used this data directory; drawing a new seed, and keeping all stored history"
                 );
-                let hash = hash_parts(&[&self.seed.to_le_bytes(), owner.as_slice()]);
+                let hash = hash_parts(&[&self.seed.to_le_bytes(), &owner.node_prefix]);
                 self.seed = get_root_prefix(hash);
                 self.inherit_history(anchor_slot + 1);
             }

@@ -120,13 +120,13 @@ fn convert_status(status: &Status) -> StatusSample {
     }
 }
 
-/// Returns what a node with `status` is waiting for.
-fn get_stage_name(status: &Status) -> String {
+/// Returns what a node with `status` is waiting for. A complete share is briefly incomplete at each finalization.
+fn get_stage_name(status: &Status, previous_name: &str) -> String {
     match (status.head, &status.readiness.wait_reason) {
         (None, Some(reason)) => reason.clone(),
         (None, None) => status.readiness.state.to_string(),
         _ if !status.history.complete => "backfill".into(),
-        _ if !status.history.share_complete => "share".into(),
+        _ if !status.history.share_complete && previous_name != "complete" => "share".into(),
         _ => "complete".into(),
     }
 }
@@ -224,7 +224,8 @@ impl Recorder {
                 continue;
             };
             let sample = convert_status(&status);
-            self.record_stage(response_time, &mut stage_name, get_stage_name(&status)).await;
+            let name = get_stage_name(&status, &stage_name);
+            self.record_stage(response_time, &mut stage_name, name).await;
             if awaits_share && status.history.share_complete {
                 awaits_share = false;
                 self.record_download(|byte_count| Observation::ShareStored { byte_count }).await;

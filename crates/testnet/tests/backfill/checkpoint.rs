@@ -153,7 +153,7 @@ fn joiner_serves_checkpoints_from_before_its_join_once_finality_has_advanced() {
         }
     }
     assert!(network.checkpoints.is_empty() && network.bans.is_empty());
-    assert_eq!(network.nodes[&first_joiner].service.get_deadline(), None);
+    network.assert_idle(first_joiner);
     for epoch in [LAST_EPOCH - 222, LAST_EPOCH - 100, LAST_EPOCH - 1] {
         let joiner = start_download(&mut network, get_anchor(epoch).checkpoint, true);
         assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());

@@ -178,6 +178,18 @@ impl Network {
         self.now = end_time;
     }
 
+    /// Runs for 8 slots, in which `peer` may wake only to measure its disk, and once for the scrub.
+    #[track_caller]
+    pub fn assert_idle(&mut self, peer: PeerId) {
+        let (end_time, mut deadlines) =
+            (self.now + 8 * FIXTURE.config.get_slot_duration(), BTreeSet::new());
+        while self.step(end_time) {
+            deadlines.extend(self.nodes[&peer].service.get_deadline().filter(|it| *it <= self.now));
+        }
+        self.now = end_time;
+        assert!(deadlines.len() <= 9, "{deadlines:?}");
+    }
+
     pub fn run_until_complete(&mut self, peer: PeerId) {
         self.run_until(|network| {
             let progress = network.nodes[&peer].service.get_progress();

@@ -84,7 +84,7 @@ fn reads_arrive_from_current_peers_and_from_those_of_release_0_5_3() {
             fetch_target(&mut network, reader, target, &[holder]);
         }
         assert_eq!(count_queries(&network, HistoryQuery::is_legacy) > 0, is_legacy);
-        assert_eq!(network.nodes[&reader].service.get_deadline(), None);
+        network.assert_idle(reader);
     }
 }
 

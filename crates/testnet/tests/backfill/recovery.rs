@@ -20,7 +20,7 @@ fn own_finalized_blocks_become_complete_history_and_are_pruned() {
 }
 
 #[test]
-fn complete_nodes_send_nothing_and_set_no_timer() {
+fn complete_nodes_send_nothing_and_wake_once_a_slot() {
     let mut network = Network::new(1);
     network.add_holder();
     let joiner = network.add_joiner(LAST_EPOCH);
@@ -28,7 +28,9 @@ fn complete_nodes_send_nothing_and_set_no_timer() {
     let request_count = network.request_count;
     network.run_for(Duration::from_secs(3600));
     assert_eq!(network.request_count, request_count);
-    assert!(network.nodes.values().all(|node| node.service.get_deadline().is_none()));
+    Vec::from_iter(network.nodes.keys().copied())
+        .into_iter()
+        .for_each(|it| network.assert_idle(it));
 }
 
 #[test]
@@ -206,7 +208,8 @@ fn node_without_history_misses_nothing_and_sends_no_request() {
         network.run_until_complete(node);
         assert!(network.nodes[&node].reader.get_coverage().is_complete());
         network.run_for(Duration::from_secs(1));
-        assert_eq!((network.request_count, network.nodes[&node].service.get_deadline()), (0, None));
+        network.assert_idle(node);
+        assert_eq!(network.request_count, 0);
     }
 }
 

@@ -84,8 +84,12 @@ fn audit_after_a_rejoin_checks_every_item() {
 }
 
 /// Returns a node that has finalized epoch 10 and then obtained the distant last checkpoint in `network`,
-/// restarted before any backfill.
-fn adopt_distant_checkpoint(network: &mut Network, is_from_file: bool) -> Node {
+/// restarted before any backfill. The only honest peer appears after `peer_delay`.
+fn adopt_distant_checkpoint(
+    network: &mut Network,
+    is_from_file: bool,
+    peer_delay: Duration,
+) -> Node {
     let (anchor, now) = (get_anchor(LAST_EPOCH), network.now);
     let mut node = Node::open(Default::default(), Default::default(), HistoryOptions::default(), 0);
     node.initialize(get_anchor(0));
@@ -105,6 +109,9 @@ fn adopt_distant_checkpoint(network: &mut Network, is_from_file: bool) -> Node {
         false => node.service.download_checkpoint(anchor.checkpoint, None, now),
     }
     let peer = network.add_node(node);
+    network.run_for(peer_delay);
+    assert!(network.checkpoints.is_empty());
+    network.add_holder();
     network.run_until(|network| network.checkpoints.contains_key(&peer));
     let node = network.remove_node(peer);
     missing.unwrap().unwrap().store_anchor(&node.chain, &node.context, anchor).unwrap();
@@ -121,20 +128,17 @@ fn adopt_distant_checkpoint(network: &mut Network, is_from_file: bool) -> Node {
 fn verified_slots_stay_verified_when_a_distant_checkpoint_is_adopted() {
     for is_from_file in [false, true] {
         let mut network = Network::new(12);
-        network.add_holder();
         network.add_hostile(Behaviour::FakeHistory, 0);
-        let node = adopt_distant_checkpoint(&mut network, is_from_file);
+        let node = adopt_distant_checkpoint(&mut network, is_from_file, Duration::ZERO);
         assert!((0..320).all(|slot| node.reader.get_record(slot, None).is_ok()));
         node.assert_history_is_real();
     }
 }
 
 #[test]
-fn distant_checkpoint_is_adopted_without_its_link_if_no_peer_has_that() {
-    let mut network = Network::new(12);
-    let node = adopt_distant_checkpoint(&mut network, true);
-    assert!(network.now < Duration::from_secs(11));
-    assert!(!node.reader.get_coverage().is_verified(5));
+fn distant_checkpoint_waits_for_a_peer_with_its_link() {
+    let node = adopt_distant_checkpoint(&mut Network::new(12), true, Duration::from_secs(3600));
+    assert!((0..320).all(|slot| node.reader.get_record(slot, None).is_ok()));
 }
 
 #[test]

@@ -47,6 +47,12 @@ impl HistoryStore {
         self.delete_payloads()
     }
 
+    /// Commits if reads have found damage, which records it and rebuilds what needs no peer.
+    pub fn commit_invalidations(&mut self) -> Result<(), StorageError> {
+        let is_needed = !self.shared.published.read().invalidated_items.is_empty();
+        if is_needed { self.commit() } else { Ok(()) }
+    }
+
     /// Moves the records of periods that have ended out of their temporary files.
     fn move_finished_periods(&mut self) -> Result<(), StorageError> {
         for period in 0..self.staged.manifests.len() as Period {

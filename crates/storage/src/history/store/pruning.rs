@@ -10,10 +10,20 @@ use crate::history::share_policy::{Disposition, PROMISED_SEGMENT_COUNT, SharePol
 use crate::{DiskSpace, StorageError};
 
 impl HistoryStore {
+    /// Returns the disk's space, and updates `HistoryCoverage::is_at_reserve`.
+    pub fn measure_space(&mut self) -> Result<Option<DiskSpace>, StorageError> {
+        let space = self.shared.disk.measure_space()?;
+        let is_at_reserve = space.is_some_and(DiskSpace::is_at_reserve);
+        if std::mem::replace(&mut self.staged.is_at_reserve, is_at_reserve) != is_at_reserve {
+            self.commit()?;
+        }
+        Ok(space)
+    }
+
     /// Applies `update` and the disk's free space to the share, and returns that space. It has no effect on the share
     /// of a directory for which `RetentionOptions::apply` has not run.
     pub fn update_share(&mut self, update: ShareUpdate) -> Result<Option<DiskSpace>, StorageError> {
-        let (stored, space) = (self.staged.shares, self.shared.disk.measure_space()?);
+        let (stored, space) = (self.staged.shares, self.measure_space()?);
         if stored == SharePolicy::default() {
             return Ok(space);
         }

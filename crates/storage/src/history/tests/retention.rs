@@ -424,7 +424,7 @@ fn lower_retention_deletes_payloads_before_its_first_write() {
     let (disk, retention) = (CHAIN.create_holder(8500).1, Some(Retention::Slots(100)));
     let update = ShareUpdate {
         default_share: Some(Default::default()),
-        staking_node: None,
+        staker: None,
         first_archived_slot: None,
         served_epoch_count: 2048,
     };

@@ -16,7 +16,7 @@ const OLD_SEGMENTS: Range<Segment> = 0..112;
 pub(super) fn create_update(share: &str) -> ShareUpdate {
     ShareUpdate {
         default_share: Some(share.parse().unwrap()),
-        staking_node: None,
+        staker: None,
         first_archived_slot: Some(0),
         served_epoch_count: 256,
     }
@@ -320,14 +320,19 @@ fn only_a_payload_before_the_first_archived_slot_is_gone_for_good() {
 
 #[test]
 fn copy_of_a_directory_gets_its_own_seed_only_with_other_stake() {
-    let create_update = |byte: Option<u8>| ShareUpdate {
-        staking_node: byte.map(|it| PeerId(Root::repeat_byte(it))),
+    let create_update = |node: Option<(u8, [u32; 2])>| ShareUpdate {
+        staker: node.map(|(byte, indices)| Staker::new(PeerId(Root::repeat_byte(byte)), &indices)),
         ..create_update("0.5")
     };
-    let disk = create_follower(Default::default(), create_update(Some(1))).1;
-    for (byte, is_seed_kept) in [(None, true), (Some(1), true), (Some(2), false)] {
-        let store = restart_and_prune(&disk, Default::default(), create_update(byte));
-        assert_eq!(build_report(&store).record.seed == SEED, is_seed_kept);
+    let disk = create_follower(Default::default(), create_update(Some((1, [3, 4])))).1;
+    for (node, is_seed_kept) in [
+        (None, true),
+        (Some((1, [4, 5])), true),
+        (Some((2, [5, 4])), true),
+        (Some((1, [3, 4])), false),
+    ] {
+        let store = restart_and_prune(&disk, Default::default(), create_update(node));
+        assert_eq!(build_report(&store).record.seed == SEED, is_seed_kept, "{node:?}");
         check_stored(&store, is_in_share("0.5"), is_in_share("0.5"));
     }
 }
