@@ -114,7 +114,9 @@ paths:
   /cassowary/v1/rules:
     get:
       operationId: getRules
-      summary: The head's chain version and parameters, and the node's schedule of upgrades
+      summary: A state's chain version and parameters, and the node's schedule of upgrades
+      parameters:
+        - { $ref: "#/components/parameters/StateId" }
       responses:
         "200":
           description: See upgrading.md.
@@ -332,6 +334,38 @@ paths:
                   data: { $ref: "#/components/schemas/AccountProof" }
         "400": { $ref: "#/components/responses/BadRequest" }
         "404": { $ref: "#/components/responses/NotInLedger" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /cassowary/v1/registrations/{public_key}:
+    get:
+      operationId: getRegistration
+      summary: The index and owner of a validator or builder, with branches to the state root
+      parameters:
+        - { $ref: "#/components/parameters/AccountKey" }
+        - { name: role, in: query, required: true, schema: { enum: [validator, builder] } }
+        - { $ref: "#/components/parameters/StateId" }
+      responses:
+        "200":
+          description: data is null if the selected state lacks the key or has chain version 1.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: { type: boolean }
+                  finalized: { type: boolean }
+                  data:
+                    type: [object, "null"]
+                    required: [index, owner, key_branch, owners_chunk, owners_branch, owner_key_branch]
+                    properties:
+                      index: { $ref: "#/components/schemas/Uint64" }
+                      owner: { type: [string, "null"] }
+                      key_branch: { $ref: "#/components/schemas/Branch" }
+                      owners_chunk: { $ref: "#/components/schemas/Root" }
+                      owners_branch: { $ref: "#/components/schemas/Branch" }
+                      owner_key_branch: { $ref: "#/components/schemas/Branch" }
+        "400": { $ref: "#/components/responses/BadRequest" }
         "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/supply:

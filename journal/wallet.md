@@ -23,8 +23,27 @@ its expiry or by another operation with that nonce.
 A wrong first guess was to forget an operation that the node refuses with 400. A hostile node can refuse it, publish it later, and then give the
 rerun the next nonce. The record therefore stays. The price is that a refused operation is valid for 8 more epochs, which the error says.
 
-A finished transfer must be forgotten, or the same payment could never be made twice. A crash between that write and the exit code is
-indistinguishable from a success, so the result is printed first and the write is the last step. Every other action is unique and keeps its record.
+A second wrong guess was to forget a finished transfer, so that the same payment can be made again. A kill between that write and the exit code
+leaves the file of a success, and the rerun paid twice. No order of writes closes that gap, so the two runs must differ in their arguments:
+
+| Option | Verdict |
+| --- | --- |
+| The rerun reports the earlier success | A script that means a second payment gets exit code 0 without one |
+| Search the chain for an equal payment | It reads every block since the file's root, and still cannot tell a repeat from a rerun |
+| **Refuse, and let `--nonce` name a new payment** | Chosen. With the nonce in its arguments, a command is idempotent even without its file |
+
+## What the wallet takes from a node
+
+| Value | Why a lie does no harm |
+| --- | --- |
+| Bootstrap, updates, blocks, history records | Proven from the trusted root |
+| Clock, signing domain, upgrades | From the network file |
+| Fee | The finalized rules, proven by their summary |
+| A payment's nonce | From the state file or `--nonce`. The node's claim can only cause a refusal |
+| Another operation's nonce | From the state file, unless a node claims a higher one. With several nodes, that claim needs a proof. A node that hides operations from elsewhere can delay the command until its operation expires |
+| Index of a key | Each node gets an operation that is signed for its own claim, and a wrong one is invalid |
+| Owner of a key, balance | Proven against the finalized state |
+| 200, 400, 503, absence | The other nodes are still asked |
 
 ## Keys
 
@@ -34,4 +53,4 @@ the directory, would put validator keys beside the owner's key. Proofs of posses
 ## `balance` beyond the trust period
 
 It signs nothing, and a wallet that has waited for a withdrawal is always beyond the trust period, which is the withdrawal delay. It therefore
-prints the node's claim and labels it. With an explicit `--trusted-root` it proves or fails.
+follows the chain from its expired root, labels the result and stores nothing. With an explicit `--trusted-root` it proves or fails.

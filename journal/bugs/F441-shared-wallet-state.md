@@ -4,6 +4,8 @@ The state file's name replaced the key file's extension, so `key.1` and `key.2` 
 
 **Fix.** The name extends the key file's whole name, and a request's identifier covers the sender.
 
-**Limit.** The lock is on the key file, so commands with different keys must not use one `--state-file` at the same time.
+Two commands with different keys could still use one `--state-file` at the same time, and one overwrote the other's record. An independent model-run test, `shared_state_file_repeats_transfer`, showed it. A command now also locks `STATE_FILE.lock`, and the second one is refused. The file also names its network.
 
-**Test.** `keys_do_not_share_a_state_file_or_a_request`.
+**Cost.** One more file.
+
+**Tests.** `keys_do_not_share_a_state_file_or_a_request`, `state_file_serves_one_command_at_a_time`.

@@ -1,9 +1,11 @@
 //! Requests about accounts and operations.
 
-use cassowary_types::{Account, AccountProof, Encode, PublicKey, Role, SignedOperation};
+use cassowary_state::RegistrationProof;
+use cassowary_types::{Account, AccountProof, Encode, PublicKey, Role, Rules, SignedOperation};
 
 use super::{ApiClient, ClientError};
 use crate::BlockId;
+use crate::schema::ChainRules;
 
 fn convert_not_found<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
     match result {
@@ -27,24 +29,20 @@ impl ApiClient {
         convert_not_found(self.get_data(&path).await)
     }
 
-    /// Returns the index of the validator or builder `key` in the head's state, if it has one. A builder that
-    /// has exited has none.
-    pub async fn find_index(
+    /// Returns the index and the owner of the validator or builder `key`, if the state has it.
+    pub async fn get_registration(
         &self,
         role: Role,
         key: &PublicKey,
-    ) -> Result<Option<u64>, ClientError> {
-        #[derive(serde::Deserialize)]
-        struct Entry {
-            #[serde(with = "serde_utils::quoted_u64")]
-            index: u64,
-        }
-        if role == Role::Builder {
-            let slot = self.get_header(BlockId::Head).await?.header.message.slot;
-            return Ok(self.get_builder_terms(key, slot).await?.builder.map(|it| it.index));
-        }
-        let path = format!("/eth/v1/beacon/states/head/validators/{}", key.0);
-        Ok(convert_not_found(self.get_data::<Entry>(&path).await)?.map(|entry| entry.index))
+        state_id: BlockId,
+    ) -> Result<Option<RegistrationProof>, ClientError> {
+        let path = format!("/cassowary/v1/registrations/{}?role={role}&state_id={state_id}", key.0);
+        self.get_data(&path).await
+    }
+
+    /// Returns the unproven rules of the node's finalized state.
+    pub async fn get_finalized_rules(&self) -> Result<Rules, ClientError> {
+        Ok(self.get_data::<ChainRules>("/cassowary/v1/rules?state_id=finalized").await?.rules)
     }
 
     pub async fn submit_operation(&self, operation: &SignedOperation) -> Result<(), ClientError> {

@@ -13,8 +13,8 @@ use cassowary_state::{
 };
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Decode, Encode, Gwei, NetworkConfig, PublicKey, SignedOperation, SignedVoluntaryExit, Slot,
-    get_epoch, read_system_time,
+    Decode, Encode, Gwei, NetworkConfig, PublicKey, Role, SignedOperation, SignedVoluntaryExit,
+    Slot, get_epoch, read_system_time,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,7 +27,7 @@ use crate::encoding::{Annotated, Encoded, encode_json};
 use crate::error::{ApiError, ApiResult};
 use crate::memory::Account;
 use crate::negotiation::parse_content_type;
-use crate::parameters::{PathText, QueryString, parse_parameter};
+use crate::parameters::{PathText, QueryString, parse_choice, parse_parameter};
 use crate::query::send_query;
 use crate::server::Server;
 use crate::tasks::run_blocking;
@@ -37,9 +37,19 @@ use crate::upload::{Upload, decode_body, read_upload};
 const JSON_EXPANSION_FACTOR: usize = 4;
 
 /// Returns the state that the parameter `state_id` selects, by default the head's.
-async fn select_state(server: &Arc<Server>, query: &QueryString) -> ApiResult<SelectedState> {
+pub(super) async fn select_state(
+    server: &Arc<Server>,
+    query: &QueryString,
+) -> ApiResult<SelectedState> {
     let state_id = query.parse_optional::<String>("state_id")?;
-    let selected = require_state(server, state_id.as_deref().unwrap_or("head")).await?;
+    require_state(server, state_id.as_deref().unwrap_or("head")).await
+}
+
+async fn select_ledger_state(
+    server: &Arc<Server>,
+    query: &QueryString,
+) -> ApiResult<SelectedState> {
+    let selected = select_state(server, query).await?;
     match selected.state.get_parameters() {
         Some(_) => Ok(selected),
         None => {
@@ -56,7 +66,7 @@ async fn answer_for_account<T: Serialize + 'static>(
     read: fn(&BeaconState, &PublicKey) -> Option<T>,
 ) -> ApiResult<Encoded> {
     let key = PublicKey(parse_parameter("public_key", key)?);
-    let SelectedState { state, is_finalized } = select_state(&server, query).await?;
+    let SelectedState { state, is_finalized } = select_ledger_state(&server, query).await?;
     let encode = move |_: &Server| {
         let data = read(&state, &key)
             .ok_or_else(|| ApiError::NotFound(format!("{} has no account", key.0)))?;
@@ -81,6 +91,26 @@ pub async fn get_account_proof(
     answer_for_account(server, &key, &query, BeaconState::prove_account).await
 }
 
+/// Answers `null` for a key without an index, so that a client can tell that from a node without the route.
+pub async fn get_registration(
+    State(server): SharedServer,
+    PathText(key): PathText,
+    query: QueryString,
+) -> ApiResult<Encoded> {
+    let key = PublicKey(parse_parameter("public_key", &key)?);
+    let role = query.parse_required::<String>("role")?;
+    let role = match parse_choice("role", &role, &["validator", "builder"])? {
+        "builder" => Role::Builder,
+        _ => Role::Validator,
+    };
+    let SelectedState { state, is_finalized } = select_state(&server, &query).await?;
+    let encode = move |_: &Server| {
+        let data = state.prove_registration(role, &key);
+        Ok(encode_json(&Annotated::new(data).with_finality(is_finalized)))
+    };
+    server.run_read_task(encode).await
+}
+
 #[derive(Serialize)]
 struct SupplyEntry {
     #[serde(with = "quoted_u64")]
@@ -92,7 +122,7 @@ struct SupplyEntry {
 }
 
 pub async fn get_supply(State(server): SharedServer, query: QueryString) -> ApiResult<Encoded> {
-    let SelectedState { state, is_finalized } = select_state(&server, &query).await?;
+    let SelectedState { state, is_finalized } = select_ledger_state(&server, &query).await?;
     let encode = move |_: &Server| {
         let terms = state.compute_supply().unwrap_or_default();
         let data = SupplyEntry { slot: state.get_slot(), total: terms.get_total(), terms };
@@ -163,9 +193,14 @@ async fn submit_as_operation<Message: Decode + Encode + DeserializeOwned + 'stat
 ) -> ApiResult<()> {
     let verify = move |message, _, state: &BeaconState, config: &NetworkConfig| {
         let operation = convert(message, config)?;
+        // Such a head would refuse what is signed for the clock's epoch, and accept what no block takes.
+        let digest = config.schedule.get_digest(state.get_epoch());
+        if digest != config.schedule.get_digest(get_epoch(config.get_slot_at(read_system_time()))) {
+            return Err(ApiError::Syncing);
+        }
         admit_operation(state, &operation, config)
             .map_err(|error: LedgerError| ApiError::BadRequest(error.to_string()))?;
-        Ok((Arc::new(operation), config.schedule.get_digest(state.get_epoch())))
+        Ok((Arc::new(operation), digest))
     };
     let ((operation, schedule_digest), _guards) =
         verify_submission(&server, account, (Topic::Operation, request), verify).await?;

@@ -110,6 +110,7 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/eth/v1/beacon/light_client/optimistic_update", get(light_client::get_optimistic))
         .route("/cassowary/v1/accounts/{public_key}", get(ledger::get_account))
         .route("/cassowary/v1/accounts/{public_key}/proof", get(ledger::get_account_proof))
+        .route("/cassowary/v1/registrations/{public_key}", get(ledger::get_registration))
         .route("/cassowary/v1/supply", get(ledger::get_supply))
         .route("/cassowary/v1/operations", post(ledger::submit_operation))
         .route("/eth/v1/beacon/pool/voluntary_exits", post(ledger::submit_voluntary_exit))

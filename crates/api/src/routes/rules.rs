@@ -6,10 +6,11 @@ use cassowary_types::{Epoch, FORK_VERSION, Rules, Schedule};
 use serde_json::{Value, json};
 
 use super::SharedServer;
+use super::ledger::select_state;
 use super::light_client::convert_checkpoint_read;
 use crate::encoding::{Encoded, encode_data};
 use crate::error::ApiResult;
-use crate::parameters::{PathText, parse_parameter};
+use crate::parameters::{PathText, QueryString, parse_parameter};
 use crate::schema::ChainRules;
 use crate::server::Server;
 use crate::streams::ClientAddress;
@@ -45,8 +46,8 @@ pub fn find_rules(server: &Server) -> Option<Rules> {
     server.find_snapshot().map(|snapshot| *snapshot.head_state.get_rules())
 }
 
-pub async fn get_rules(State(server): SharedServer) -> ApiResult<Encoded> {
-    let (state, schedule) = (&server.require_snapshot()?.head_state, &server.config.schedule);
+pub async fn get_rules(State(server): SharedServer, query: QueryString) -> ApiResult<Encoded> {
+    let (state, schedule) = (select_state(&server, &query).await?.state, &server.config.schedule);
     Ok(encode_data(ChainRules {
         rules: *state.get_rules(),
         trust_period_epochs: state.get_rules_summary().trust_period_epochs.into(),

@@ -2,11 +2,13 @@
 
 use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisLedger, GenesisOptions, GenesisParameters, create_genesis,
+    derive_secret_key,
 };
+use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Action, Allocation, Operation, Parameters, PublicKey, Role, SignatureScheme, SignedOperation,
-    Subjects, Transfer, read_system_time,
+    Action, Allocation, Operation, Parameters, PublicKey, Role, Schedule, SignatureScheme,
+    SignedOperation, Subjects, Transfer, Upgrade, read_system_time,
 };
 use serde_json::{Value, json};
 
@@ -60,6 +62,23 @@ async fn invalid_operation_gets_400_with_its_cause_and_never_reaches_the_pool() 
     assert_eq!(submit(&valid).await.0, 200);
     let pooled = node.operations.select_operations(builder.get_state(), builder.get_config());
     assert_eq!(pooled.to_vec(), [valid]);
+}
+
+#[tokio::test]
+async fn operation_gets_503_while_the_head_precedes_the_upgrade_of_the_clock() {
+    let builder = ChainBuilder::with_options(&GenesisOptions {
+        seed: SEED,
+        genesis_time: read_system_time().as_secs() - SLOTS_PER_PERIOD,
+        slot_duration_ms: 1000,
+        schedule: Schedule::new(vec![Upgrade::new(256)]).unwrap(),
+        ..GenesisOptions::default()
+    });
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let exit = Action::Exit(Subjects::new(Role::Validator, [3]).unwrap());
+    let keys = [&derive_secret_key(SEED, 3)];
+    let exit = Operation::from_subjects(exit, 300).sign(keys, 256, builder.get_config());
+    let url = format!("{}{OPERATIONS_PATH}", node.client.get_url());
+    assert_eq!(post_json(url, json!(exit)).await.0, 503);
 }
 
 #[tokio::test]

@@ -1,15 +1,16 @@
 //! What the wallet keeps beside a key: its newest proven root, and what it has signed.
 //!
 //! An operation is recorded durably before it is signed. It is signed with another nonce only after
-//! finalized blocks prove that the recorded one can no longer be included.
+//! finalized blocks prove that the recorded one can no longer be included. A payment takes its nonce
+//! from here and never from a node, so one that a restored file has forgotten cannot be made again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use cassowary_node::state_file::{read_state_file, write_state_file};
-use cassowary_types::{Epoch, NetworkConfig, Root, Slot};
+use cassowary_types::{Epoch, NetworkConfig, PublicKey, Root, Slot};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
@@ -35,21 +36,78 @@ pub enum Step {
     },
     Finalized {
         slot: Slot,
+        #[serde(default)]
+        nonce: u64,
     },
+}
+
+/// The nonces of one account's operations that this file has seen finalized.
+#[derive(Default, Serialize, Deserialize)]
+pub struct KnownNonces {
+    /// Each lower one is known, or precedes one that the user has named.
+    next_nonce: u64,
+    later_nonces: BTreeSet<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Entries {
+    genesis_block_root: Option<Root>,
     pub proven_root: Option<ProvenRoot>,
     /// By the hash of a request's sender and actions.
     pub requests: BTreeMap<Root, Vec<Step>>,
+    /// By account. `None` in a file of release 0.6.0, until its next operation is finalized.
+    nonces: Option<HashMap<PublicKey, KnownNonces>>,
+}
+
+impl Entries {
+    /// Returns the lowest nonce of `sender` whose operation the file does not know, if it records nonces.
+    pub fn get_next_nonce(&self, sender: &PublicKey) -> Option<u64> {
+        Some(self.nonces.as_ref()?.get(sender).map_or(0, |nonces| nonces.next_nonce))
+    }
+
+    /// Records a finalized operation. `is_named` says that the user has passed `nonce`, and so knows the
+    /// earlier operations.
+    pub fn record_nonce(&mut self, sender: PublicKey, nonce: u64, is_named: bool) {
+        let covers_earlier = is_named || self.nonces.is_none();
+        let KnownNonces { next_nonce, later_nonces } =
+            self.nonces.get_or_insert_default().entry(sender).or_default();
+        if covers_earlier {
+            *next_nonce = nonce.max(*next_nonce);
+        }
+        later_nonces.insert(nonce);
+        while later_nonces.contains(next_nonce) {
+            *next_nonce += 1;
+        }
+        later_nonces.retain(|nonce| nonce > next_nonce);
+    }
 }
 
 pub struct Journal {
     path: PathBuf,
-    /// The locked key file, or `None` while another command has it.
-    lock: Option<File>,
+    /// The locks of the key file and of the state file, or why this command lacks them.
+    locks: anyhow::Result<[File; 2]>,
     pub entries: Entries,
+}
+
+fn lock_file(file: File, name: &str) -> anyhow::Result<File> {
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(anyhow!("another wallet command is using {name}")),
+        result => Ok(result.map(|()| file)?),
+    }
+}
+
+/// Each write replaces the state file `path`, so its lock is on another file.
+fn lock_files(key_file: &Path, path: &Path) -> anyhow::Result<[File; 2]> {
+    let key_lock = lock_file(File::open(key_file)?, "the key")?;
+    let open_file = |path: &Path| File::options().append(true).create(true).open(path);
+    let lock_path =
+        path.canonicalize().unwrap_or_else(|_| path.into()).with_added_extension("lock");
+    let file = open_file(&lock_path).with_context(|| describe_write_error(&lock_path))?;
+    Ok([key_lock, lock_file(file, "the state file")?])
+}
+
+fn describe_write_error(path: &Path) -> String {
+    format!("cannot write {}; --state-file selects another path", path.display())
 }
 
 impl Journal {
@@ -62,20 +120,42 @@ impl Journal {
         let network_id = &config.genesis_block_root.to_string()[2..10];
         let path =
             path.unwrap_or_else(|| key_file.with_added_extension(format!("{network_id}.wallet")));
-        let file = File::open(key_file)?;
-        let lock = match file.try_lock() {
-            Err(TryLockError::WouldBlock) => None,
-            result => result.map(|()| Some(file))?,
-        };
+        let locks = lock_files(key_file, &path);
         let entries = read_state_file(&path, FORMAT_VERSION)
             .with_context(|| format!("cannot read the wallet's state file {}", path.display()))?;
-        Ok(Self { path, lock, entries: entries.unwrap_or_default() })
+        let mut entries =
+            entries.unwrap_or(Entries { nonces: Some(HashMap::new()), ..Entries::default() });
+        let root = *entries.genesis_block_root.get_or_insert(config.genesis_block_root);
+        ensure!(
+            root == config.genesis_block_root,
+            "the state file {} belongs to the network with genesis_block_root {root}",
+            path.display()
+        );
+        Ok(Self { path, locks, entries })
     }
 
     pub fn save_entries(&self) -> anyhow::Result<()> {
-        ensure!(self.lock.is_some(), "another wallet command is using the key");
-        write_state_file(&self.path, FORMAT_VERSION, &self.entries).with_context(|| {
-            format!("cannot write {}; --state-file selects another path", self.path.display())
-        })
+        self.locks.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+        write_state_file(&self.path, FORMAT_VERSION, &self.entries)
+            .with_context(|| describe_write_error(&self.path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn next_nonce_passes_only_known_and_named_nonces() {
+        let sender = PublicKey::default();
+        let mut entries: Entries =
+            serde_json::from_str(r#"{"proven_root": null, "requests": {}}"#).unwrap();
+        assert_eq!(entries.get_next_nonce(&sender), None);
+        for (nonce, is_named, expected) in
+            [(4, false, 5), (6, false, 5), (5, false, 7), (9, true, 10)]
+        {
+            entries.record_nonce(sender, nonce, is_named);
+            assert_eq!(entries.get_next_nonce(&sender), Some(expected));
+        }
     }
 }

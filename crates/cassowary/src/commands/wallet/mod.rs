@@ -3,22 +3,22 @@
 mod finality;
 mod journal;
 mod new_keys;
+mod nodes;
+mod ownership;
 mod request;
 mod signer;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use cassowary_api::client::ApiClient;
-use cassowary_light_client::TrustError;
+use cassowary_keystore::Password;
 use cassowary_state::{GWEI_PER_INCREMENT, MAX_EFFECTIVE_INCREMENTS, MIN_STAKE_INCREMENTS};
-use cassowary_types::constants::{MAX_VALIDATOR_COUNT, MaxDeposits, MaxSubjects, SLOTS_PER_EPOCH};
+use cassowary_types::constants::{MAX_VALIDATOR_COUNT, MaxDeposits, MaxSubjects};
 use cassowary_types::{
-    Action, Deposit, Deposits, Gwei, NetworkConfig, OwnerChange, PublicKey, Role, SecretKey,
-    SignatureScheme, Subjects, TopUp, Transfer, VariableList,
+    Action, Deposit, Deposits, Gwei, NetworkConfig, PublicKey, Role, SecretKey, SignatureScheme,
+    Subjects, TopUp, Transfer, VariableList,
 };
 use rayon::prelude::*;
 use typenum::Unsigned;
@@ -26,15 +26,13 @@ use typenum::Unsigned;
 use self::finality::{ProvenChain, TrustArguments};
 use self::journal::Journal;
 use self::new_keys::{obtain_builder_key, obtain_validator_keys};
-use self::request::Session;
+use self::nodes::{Node, Nodes, Turn};
+use self::ownership::{prove_registration, set_owners};
+use self::request::{Overrides, Session};
 use self::signer::{Signer, find_key_file};
 use crate::account_key::AccountKey;
 use crate::key_files::generate_secret_keys;
 use crate::password_file::KeysPassword;
-
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
-/// A node's finalized state is ahead of its light-client update for about a slot.
-const MAX_PROOF_ATTEMPT_COUNT: u64 = SLOTS_PER_EPOCH;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -51,6 +49,14 @@ pub enum Command {
     Balance(Connection),
     #[command(flatten)]
     Operation(OperationCommand),
+    /// Names the owner of the validators or the builder in --key that have none. It cannot be changed later.
+    SetOwner {
+        #[command(flatten)]
+        connection: Connection,
+        /// The account that gets their rewards and stake, and can make them exit.
+        #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
+        owner: PublicKey,
+    },
 }
 
 #[derive(clap::Args)]
@@ -58,9 +64,9 @@ pub struct Connection {
     /// The network file.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// The API of a node, which need not be trusted.
-    #[arg(long, value_name = "URL")]
-    api: String,
+    /// The API of a node, which need not be trusted. Repeat the option for several, of which one must work.
+    #[arg(long, value_name = "URL", required = true)]
+    api: Vec<String>,
     /// An account's key file. `exit` and `set-owner` also take a keys directory or a builder's key file.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
@@ -82,12 +88,22 @@ pub struct Sender {
     fee: Option<Gwei>,
 }
 
+#[derive(clap::Args)]
+pub struct Payer {
+    #[command(flatten)]
+    sender: Sender,
+    /// The number of the account's earlier operations. It marks the payment as new although an equal one
+    /// may have been made. [default: from the state file]
+    #[arg(long, value_name = "N")]
+    nonce: Option<u64>,
+}
+
 #[derive(clap::Subcommand)]
 pub enum OperationCommand {
     /// Sends funds to an account, which is created if it is absent.
     Transfer {
         #[command(flatten)]
-        sender: Sender,
+        payer: Payer,
         /// The recipient's public key.
         #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
         to: PublicKey,
@@ -136,21 +152,13 @@ pub enum OperationCommand {
     /// Adds to the balance that pays a builder's bids.
     TopUpBuilder {
         #[command(flatten)]
-        sender: Sender,
+        payer: Payer,
         /// The builder's index.
         #[arg(long, value_name = "INDEX")]
         builder: u64,
         /// The amount to add.
         #[arg(long, value_name = "GWEI")]
         amount: Gwei,
-    },
-    /// Names the owner of all validators or the builder in --key. The owner cannot be changed later.
-    SetOwner {
-        #[command(flatten)]
-        connection: Connection,
-        /// The account that gets their rewards and stake, and can make them exit.
-        #[arg(long, value_name = "PUBLIC_KEY", value_parser = parse_public_key)]
-        owner: PublicKey,
     },
 }
 
@@ -186,19 +194,24 @@ fn check_public_key(
 }
 
 impl OperationCommand {
-    fn get_connection(&self) -> (&Connection, Option<Gwei>) {
-        match self {
-            Self::Transfer { sender, .. }
-            | Self::Deposit { sender, .. }
+    fn get_connection(&self) -> (&Connection, Overrides) {
+        let (sender, nonce) = match self {
+            Self::Transfer { payer, .. } | Self::TopUpBuilder { payer, .. } => {
+                (&payer.sender, payer.nonce)
+            }
+            Self::Deposit { sender, .. }
             | Self::Exit { sender, .. }
-            | Self::RegisterBuilder { sender, .. }
-            | Self::TopUpBuilder { sender, .. } => (&sender.connection, sender.fee),
-            Self::SetOwner { connection, .. } => (connection, None),
-        }
+            | Self::RegisterBuilder { sender, .. } => (sender, None),
+        };
+        (&sender.connection, Overrides { fee: sender.fee, nonce })
     }
 
     /// Returns the same actions in every run, once the keys that they register are on disk.
-    fn list_actions(&self, signer: &Signer, config: &NetworkConfig) -> anyhow::Result<Vec<Action>> {
+    fn list_actions(
+        &self,
+        Session { signer, config, .. }: &Session,
+        password: Option<&Password>,
+    ) -> anyhow::Result<Vec<Action>> {
         Ok(match self {
             &Self::Transfer { to, amount, .. } => {
                 signer.require_account()?;
@@ -207,7 +220,7 @@ impl OperationCommand {
             }
             Self::Deposit { count, stake, output_dir, .. } => {
                 let (owner, amount) = (signer.require_account()?, stake * GWEI_PER_INCREMENT);
-                let keys = obtain_validator_keys(output_dir, *count as usize, config)?;
+                let keys = obtain_validator_keys(output_dir, *count as usize, password, config)?;
                 let build_action = |keys: &[SecretKey]| {
                     let deposits = keys
                         .iter()
@@ -221,10 +234,6 @@ impl OperationCommand {
                 let subjects = [(Role::Validator, validator), (Role::Builder, builder)]
                     .map(|(role, ranges)| split_subjects(role, ranges.iter().cloned().flatten()))
                     .concat();
-                if signer.require_account().is_err() {
-                    let mut indices = subjects.iter().flat_map(Subjects::iter);
-                    indices.try_for_each(|subject| signer.find_subject_key(subject).map(drop))?;
-                }
                 subjects.into_iter().map(Action::Exit).collect()
             }
             Self::RegisterBuilder { amount, output, .. } => {
@@ -236,86 +245,91 @@ impl OperationCommand {
                 signer.require_account()?;
                 vec![Action::TopUpBuilder(TopUp { builder_index: builder, amount })]
             }
-            Self::SetOwner { owner, .. } => {
-                let owner = check_public_key("--owner", *owner, config)?;
-                let Signer::Subjects(role, keys) = signer else {
-                    bail!(
-                        "--key has an account's key, expected a keys directory or a builder's key"
-                    );
-                };
-                let indices = keys.iter().map(|key| key.index).collect::<Option<Vec<_>>>();
-                let indices = indices.filter(|indices| !indices.is_empty());
-                let indices = indices.context("--key has no key, or one that is not registered")?;
-                let build_action = |subjects| Action::SetOwner(OwnerChange { owner, subjects });
-                split_subjects(*role, indices).into_iter().map(build_action).collect()
-            }
         })
     }
 }
 
 impl Connection {
-    fn open_files(&self) -> anyhow::Result<(NetworkConfig, ApiClient, Signer, Journal)> {
+    /// The password can come from a pipe, so the caller reads it once.
+    async fn open_session(&self, password: Option<&Password>) -> anyhow::Result<(Session, Nodes)> {
         let (config, key_file) = (NetworkConfig::load(&self.network)?, find_key_file(&self.key)?);
-        let client = ApiClient::new(&self.api)?.with_progress_timeout(PROGRESS_TIMEOUT);
-        let signer = Signer::load(&key_file, self.keys_password.read_password()?, &config)?;
+        let nodes = Nodes::new(&self.api, config.get_slot_duration())?;
+        let signer = Signer::load(&key_file, password, &config)?;
         let journal = Journal::open(&key_file, self.state_file.clone(), &config)?;
-        Ok((config, client, signer, journal))
+        let chain =
+            ProvenChain::start(&nodes, &config, &self.trust, journal.entries.proven_root).await?;
+        Ok((Session { config, signer, journal, chain }, nodes))
+    }
+
+    /// Fails before anything is generated or signed if the root has expired, the state file is not
+    /// writable, or another command has it or the key.
+    async fn open_signing_session(
+        &self,
+        password: Option<&Password>,
+    ) -> anyhow::Result<(Session, Nodes)> {
+        let (mut session, nodes) = self.open_session(password).await?;
+        session.journal.save_entries()?;
+        session.chain.check_trust()?;
+        Ok((session, nodes))
     }
 }
 
 async fn run_operation(command: OperationCommand) -> anyhow::Result<()> {
-    let (connection, fee) = command.get_connection();
-    let (config, client, mut signer, journal) = connection.open_files()?;
-    // Fails before any key is generated if the file is not writable, or another command has the key.
-    journal.save_entries()?;
-    let stored_root = journal.entries.proven_root;
-    let chain = ProvenChain::start(&client, &config, &connection.trust, stored_root).await?;
-    signer.resolve_indices(&client, &config).await?;
-    let actions = command.list_actions(&signer, &config)?;
-    Session { config, client, signer, journal, chain, fee }.finalize_actions(&actions).await
+    let (connection, overrides) = command.get_connection();
+    let password = connection.keys_password.read_password()?;
+    let (mut session, nodes) = connection.open_signing_session(password.as_ref()).await?;
+    let actions = command.list_actions(&session, password.as_ref())?;
+    let slot = session.finalize_actions(&nodes, &actions, overrides).await?;
+    if matches!(command, OperationCommand::Deposit { .. }) {
+        eprintln!("the deposit is finalized; start the validators' node now");
+    }
+    prove_registration(&mut session, &nodes, &actions).await?;
+    println!("finalized in slot {slot}");
+    Ok(())
 }
 
-/// It signs nothing, so without a usable root of its own it prints the node's answer and says so.
-async fn print_balance(connection: Connection) -> anyhow::Result<()> {
-    let (config, client, signer, journal) = connection.open_files()?;
-    let (key, stored_root) = (signer.require_account()?, journal.entries.proven_root);
-    let mut proof = client.get_finalized_account_proof(&key).await?;
-    let chain = match ProvenChain::start(&client, &config, &connection.trust, stored_root).await {
-        // A node must not escape the proof by withholding the bootstrap of a usable root.
-        Err(error)
-            if connection.trust.trusted_root.is_none()
-                && (stored_root.is_none() || error.is::<TrustError>()) =>
-        {
-            eprintln!("this balance is the node's unproven claim: {error:#}");
-            println!("{}", proof.map_or(0, |proof| proof.account.balance));
-            return Ok(());
-        }
-        result => result?,
+async fn run_set_owner(connection: Connection, owner: PublicKey) -> anyhow::Result<()> {
+    let password = connection.keys_password.read_password()?;
+    let (mut session, nodes) = connection.open_signing_session(password.as_ref()).await?;
+    let owner = check_public_key("--owner", owner, &session.config)?;
+    let Signer::Subjects(role, keys) = &session.signer else {
+        bail!("--key has an account's key, expected a keys directory or a builder's key");
     };
-    let mut session = Session { config, client, signer, journal, chain, fee: None };
-    for _ in 0..MAX_PROOF_ATTEMPT_COUNT {
-        session.chain.advance_finality().await?;
-        let header = session.chain.get_finalized_header();
-        let account = match &proof {
-            Some(proof) => proof.verify(&key, header.state_root),
-            None => {
-                eprintln!("the node knows no finalized account of {}", key.0);
-                Some(Default::default())
-            }
-        };
-        if let Some(account) = account {
-            eprintln!("as of the finalized slot {}", header.slot);
-            println!("{}", account.balance);
-            // Another command may have the key, and stores its own root.
-            session
-                .save_journal()
-                .unwrap_or_else(|error| eprintln!("the root is not stored: {error:#}"));
-            return Ok(());
-        }
-        tokio::time::sleep(session.config.get_slot_duration() / 4).await;
-        proof = session.client.get_finalized_account_proof(&key).await?;
+    let (role, keys) = (*role, keys.clone());
+    set_owners(&mut session, &nodes, (role, &keys), owner).await?;
+    println!("finalized in slot {}", session.chain.get_finalized_header().slot);
+    Ok(())
+}
+
+/// It signs nothing, and a wallet that has waited for a withdrawal is always beyond the trust period. It
+/// therefore continues from its own expired root, says so, and stores nothing that follows from it.
+async fn print_balance(connection: Connection) -> anyhow::Result<()> {
+    let password = connection.keys_password.read_password()?;
+    let (mut session, nodes) = connection.open_session(password.as_ref()).await?;
+    let key = session.signer.require_account()?;
+    let trust = session.chain.check_trust();
+    if let Err(error) = &trust {
+        ensure!(connection.trust.trusted_root.is_none(), error.clone());
+        eprintln!("this balance is unproven: {error}");
+        session.chain.accept_old_checkpoint();
     }
-    bail!("the node's proof of the account is not valid for the newest provably finalized block")
+    let take_turn = async |Node { client, .. }: &Node| {
+        session.chain.advance_finality(client).await?;
+        let account = session.chain.prove_account(client, &key).await?.with_context(|| {
+            format!("the node knows no finalized account of {}, which it cannot prove", key.0)
+        })?;
+        Ok(Turn::Done(account))
+    };
+    let account = nodes.poll_until_done(take_turn).await?;
+    eprintln!("as of the finalized slot {}", session.chain.get_finalized_header().slot);
+    println!("{}", account.balance);
+    // Another command may have the key, and stores its own root.
+    if trust.is_ok()
+        && let Err(error) = session.save_journal()
+    {
+        eprintln!("the root is not stored: {error:#}");
+    }
+    Ok(())
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -328,6 +342,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Balance(connection) => runtime.block_on(print_balance(connection)),
+        Command::SetOwner { connection, owner } => {
+            runtime.block_on(run_set_owner(connection, owner))
+        }
         Command::Operation(command) => runtime.block_on(run_operation(command)),
     }
 }

@@ -3,9 +3,12 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use cassowary_keystore::Password;
 use cassowary_node::builder::BuilderKey;
-use cassowary_storage::{KeyFile, KeyStore, OsDisk, VALIDATOR_KEYS_FILE, create_directory_durably};
+use cassowary_storage::{
+    KeyFile, KeyStore, OsDisk, VALIDATOR_KEYS_FILE, create_directory_durably, sync_parent_directory,
+};
 use cassowary_types::{NetworkConfig, SecretKey};
 
 use crate::key_files::{check_output_directory, generate_secret_keys};
@@ -18,6 +21,7 @@ const STAGING_DIRECTORY: &str = ".staging";
 fn create_keys_directory(
     directory: &Path,
     keys: Vec<SecretKey>,
+    password: Option<&Password>,
     config: &NetworkConfig,
 ) -> anyhow::Result<()> {
     let _lock = OsDisk::open(directory)?;
@@ -30,6 +34,12 @@ fn create_keys_directory(
     let list_staged_files = || fs::read_dir(&staging_directory)?.collect::<Result<Vec<_>, _>>();
     list_staged_files()?.iter().try_for_each(|file| fs::remove_file(file.path()))?;
     KeyStore::create_directory_for_new_keys(&staging_directory, config, keys)?;
+    if password.is_some() {
+        let mut staged_file = KeyFile::open(&staging_directory, config, None)?;
+        let keys = staged_file.read_keys()?;
+        staged_file.set_password(password);
+        staged_file.write_keys(keys)?;
+    }
     for file in list_staged_files()?.iter().filter(|it| it.file_name() != VALIDATOR_KEYS_FILE) {
         fs::rename(file.path(), directory.join(file.file_name()))?;
     }
@@ -38,19 +48,27 @@ fn create_keys_directory(
     Ok(fs::remove_dir(staging_directory)?)
 }
 
-/// Returns the keys of `directory`, after creating it durably unless an earlier run has.
+/// Makes the file `path` and its name durable. An earlier run can have been killed before it did.
+fn sync_key_file(path: &Path) -> std::io::Result<()> {
+    File::open(path)?.sync_all()?;
+    sync_parent_directory(path)
+}
+
+/// Returns the keys of `directory`, after creating it durably unless an earlier run has. With a
+/// `password`, they are encrypted.
 pub fn obtain_validator_keys(
     directory: &Path,
     count: usize,
+    password: Option<&Password>,
     config: &NetworkConfig,
 ) -> anyhow::Result<Vec<SecretKey>> {
     if !directory.join(VALIDATOR_KEYS_FILE).try_exists()? {
-        create_keys_directory(directory, generate_secret_keys(count)?, config)?;
+        create_keys_directory(directory, generate_secret_keys(count)?, password, config)?;
         eprintln!("wrote {count} validator keys to {}", directory.display());
     }
-    // An earlier run can have been killed before this sync.
-    File::open(directory)?.sync_all()?;
-    let keys = KeyFile::open(directory, config, None)?.read_keys()?;
+    sync_key_file(&directory.join(VALIDATOR_KEYS_FILE))?;
+    sync_parent_directory(directory)?;
+    let keys = KeyFile::open(directory, config, password)?.read_keys()?;
     ensure!(
         keys.len() == count && keys.iter().all(|(index, _)| index.is_none()),
         "--output-dir {} has other keys than a deposit with --count {count} creates",
@@ -63,9 +81,16 @@ pub fn obtain_validator_keys(
 pub fn obtain_builder_key(path: &Path, config: &NetworkConfig) -> anyhow::Result<SecretKey> {
     if !path.try_exists()? {
         let secret_key = generate_secret_keys(1)?.remove(0);
-        BuilderKey { builder_index: BuilderKey::NO_INDEX, secret_key }.save(path, config)?;
+        let key = BuilderKey { builder_index: BuilderKey::NO_INDEX, secret_key };
+        // A kill must not leave a partial file at `path`.
+        let save_key =
+            |staging_path: &Path| key.save(staging_path, config).map_err(std::io::Error::other);
+        (tempfile::Builder::new().make_in(path.parent().unwrap_or(path), save_key))
+            .and_then(|file| Ok(file.into_temp_path().persist_noclobber(path)?))
+            .with_context(|| format!("cannot write {}", path.display()))?;
         eprintln!("wrote the builder's key to {}", path.display());
     }
+    sync_key_file(path)?;
     let key = BuilderKey::load(path, config)?;
     ensure!(
         key.get_index().is_none(),

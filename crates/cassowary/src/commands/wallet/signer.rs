@@ -1,22 +1,37 @@
 //! The key files that can sign an operation.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
 use cassowary_keystore::Password;
 use cassowary_node::builder::BuilderKey;
 use cassowary_storage::json_file::{check_permissions, read_key_file};
 use cassowary_storage::{KeyFile, VALIDATOR_KEYS_FILE};
-use cassowary_types::{NetworkConfig, PublicKey, Role, SecretKey};
+use cassowary_types::{NetworkConfig, PublicKey, Role, SecretKey, Subjects};
+use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::account_key::AccountKey;
 
 /// A validator's or a builder's key. One that was created for a deposit has no index in its file.
+#[derive(Clone)]
 pub struct SubjectKey {
-    pub index: Option<u64>,
+    index: Option<u64>,
     pub secret_key: SecretKey,
+    pub public_key: PublicKey,
+}
+
+impl SubjectKey {
+    fn new(index: Option<u64>, secret_key: SecretKey, config: &NetworkConfig) -> Self {
+        Self {
+            index,
+            public_key: config.signature_scheme.derive_public_key(&secret_key),
+            secret_key,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -41,20 +56,21 @@ pub fn find_key_file(path: &Path) -> anyhow::Result<PathBuf> {
 impl Signer {
     pub fn load(
         path: &Path,
-        password: Option<Password>,
+        password: Option<&Password>,
         config: &NetworkConfig,
     ) -> anyhow::Result<Self> {
         check_permissions(path)?;
         let FileKind { validators, crypto, public_key } = read_key_file(path)?;
         if validators.is_some() || crypto.is_some() {
-            let keys = KeyFile::open_path(path.into(), config, password.as_ref())?.read_keys()?;
-            let keys = (keys.into_iter())
-                .map(|(index, secret_key)| SubjectKey { index: index.map(u64::from), secret_key });
+            let keys = KeyFile::open_path(path.into(), config, password)?.read_keys()?;
+            let keys = (keys.into_par_iter()).map(|(index, secret_key)| {
+                SubjectKey::new(index.map(u64::from), secret_key, config)
+            });
             return Ok(Self::Subjects(Role::Validator, keys.collect()));
         }
         if public_key.is_none() {
             let key = BuilderKey::load(path, config)?;
-            let key = SubjectKey { index: key.get_index(), secret_key: key.secret_key };
+            let key = SubjectKey::new(key.get_index(), key.secret_key, config);
             return Ok(Self::Subjects(Role::Builder, vec![key]));
         }
         let AccountKey { signature_scheme, public_key, secret_key, .. } = read_key_file(path)?;
@@ -79,31 +95,32 @@ impl Signer {
         }
     }
 
-    /// Asks the node for the indices that the key file lacks, and sorts the keys by index. A wrong index
-    /// only makes a signature invalid. Keys without an index come first.
-    pub async fn resolve_indices(
-        &mut self,
+    /// Returns the keys that sign an operation for `subjects`. It asks `client` for the indices that the key
+    /// file lacks. A wrong index only makes the signature invalid.
+    pub async fn find_signing_keys(
+        &self,
+        subjects: Option<&Subjects>,
         client: &ApiClient,
-        config: &NetworkConfig,
-    ) -> anyhow::Result<()> {
-        let Self::Subjects(role, keys) = self else { return Ok(()) };
-        for key in keys.iter_mut().filter(|key| key.index.is_none()) {
-            let public_key = config.signature_scheme.derive_public_key(&key.secret_key);
-            key.index = client.find_index(*role, &public_key).await?;
-        }
-        keys.sort_by_key(|key| key.index);
-        Ok(())
-    }
-
-    /// Returns the key of the subject `index`. `resolve_indices` must have run.
-    pub fn find_subject_key(&self, (role, index): (Role, u64)) -> anyhow::Result<&SecretKey> {
-        let keys = match self {
-            Self::Subjects(own_role, keys) if *own_role == role => keys.as_slice(),
-            _ => &[],
+    ) -> anyhow::Result<Vec<&SecretKey>> {
+        let (own_role, keys) = match self {
+            Self::Account(secret_key, _) => return Ok(vec![secret_key]),
+            Self::Subjects(role, keys) => (*role, keys),
         };
-        let position = keys.binary_search_by_key(&Some(index), |key| key.index).ok();
-        position
-            .map(|it| &keys[it].secret_key)
-            .with_context(|| format!("--key lacks {role} {index}"))
+        let mut keys_by_index: HashMap<_, _> =
+            keys.iter().filter_map(|key| Some((key.index?, &key.secret_key))).collect();
+        let mut unindexed_keys = keys.iter().filter(|key| key.index.is_none());
+        let mut signing_keys = Vec::new();
+        for (role, index) in subjects.into_iter().flat_map(Subjects::iter) {
+            while !keys_by_index.contains_key(&index)
+                && let Some(key) = unindexed_keys.next()
+            {
+                let claim =
+                    client.get_registration(own_role, &key.public_key, BlockId::Head).await?;
+                keys_by_index.extend(claim.map(|claim| (claim.index, &key.secret_key)));
+            }
+            let key = keys_by_index.get(&index).filter(|_| role == own_role);
+            signing_keys.push(*key.with_context(|| format!("--key lacks {role} {index}"))?);
+        }
+        Ok(signing_keys)
     }
 }

@@ -1,5 +1,8 @@
 //! `cassowary wallet` against a chain that the test extends in real time.
 
+mod lying_nodes;
+mod reruns;
+
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::{Arc, OnceLock};
@@ -12,7 +15,7 @@ use cassowary_state::{
 };
 use cassowary_storage::json_file::{SECRET_FILE_MODE, write_key_file};
 use cassowary_storage::{KeyStore, ValidatorKey};
-use cassowary_types::{Encode, Parameters, SignedOperation, read_system_time};
+use cassowary_types::{Encode, Parameters, SCHEDULE_FILE, SignedOperation, Slot, read_system_time};
 use serde_json::json;
 use tokio::process::{Child, Command};
 
@@ -42,17 +45,21 @@ impl Fixture {
         withdrawal_delay_epochs: u64,
         account_count: usize,
     ) -> Self {
-        let builder = ChainBuilder::with_options(&GenesisOptions {
-            seed: SEED,
-            genesis_time: read_system_time().as_secs() - age_s,
-            slot_duration_ms: 50,
-            parameters: Some(Parameters { withdrawal_delay_epochs, ..Parameters::DEFAULT }),
-            account_count,
-            ..GenesisOptions::default()
-        });
+        let parameters = Some(Parameters { withdrawal_delay_epochs, ..Parameters::DEFAULT });
+        let options = GenesisOptions { parameters, account_count, ..GenesisOptions::default() };
+        Self::start_with_options(age_s, options, 0).await
+    }
+
+    /// The chain has no block before `first_slot`.
+    async fn start_with_options(age_s: u64, options: GenesisOptions, first_slot: Slot) -> Self {
+        let genesis_time = read_system_time().as_secs() - age_s;
+        let options = GenesisOptions { seed: SEED, genesis_time, slot_duration_ms: 50, ..options };
+        let builder = ChainBuilder::with_options(&options);
         let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
         let directory = tempfile::tempdir().unwrap();
         builder.get_config().save(&directory.path().join("network.toml")).unwrap();
+        let schedule = &builder.get_config().schedule;
+        std::fs::write(directory.path().join(SCHEDULE_FILE), format!("\n{schedule}")).unwrap();
         for (index, name) in (0..).zip(["account.json", "recipient.json"]) {
             let key = json!({
                 "format_version": 1,
@@ -64,6 +71,9 @@ impl Fixture {
         }
         let mut fixture =
             Self { builder, node, directory, includes_operations: true, included: Vec::new() };
+        if first_slot > 0 {
+            fixture.node.extend_chain(&mut fixture.builder, first_slot..first_slot + 1);
+        }
         fixture.run_slot().await;
         fixture
     }
@@ -73,14 +83,25 @@ impl Fixture {
     }
 
     fn start_wallet(&self, arguments: &str) -> Child {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
+        self.start_command(Command::new(env!("CARGO_BIN_EXE_cassowary")), arguments)
+    }
+
+    /// `command` runs the binary.
+    fn start_command(&self, mut command: Command, arguments: &str) -> Child {
         command.arg("wallet").args(arguments.split_whitespace());
         command.arg("--network=network.toml");
         let api_option = format!("--api={}", self.node.client.get_url());
         command.args((!arguments.contains("--api")).then_some(api_option));
-        command.args((!arguments.contains("--key")).then_some("--key=account.json"));
+        command.args((!arguments.contains("--key ")).then_some("--key=account.json"));
         command.current_dir(self.directory.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.kill_on_drop(true).spawn().unwrap()
+    }
+
+    fn create_keys_directory(&self, name: &str, indices: std::ops::Range<u32>) {
+        let keys = indices
+            .map(|index| ValidatorKey { index, secret_key: derive_secret_key(SEED, index.into()) });
+        KeyStore::create_directory(&self.get_path(name), &self.node.config, keys.collect(), 0)
+            .unwrap();
     }
 
     fn format_transfer(&self) -> String {
@@ -149,8 +170,12 @@ async fn transfer_succeeds_only_after_finality_and_a_rerun_after_a_kill_pays_not
 
     fixture.run_wallet(&arguments).await.unwrap();
     assert_eq!((fixture.included.len(), fixture.get_finalized_nonce()), (1, 1));
-    // A command that has reported its success is a new payment.
-    fixture.run_wallet(&arguments).await.unwrap();
+    // The caller of the last run may have missed its exit code.
+    let error = fixture.run_wallet(&arguments).await.unwrap_err();
+    assert!(error.contains("to pay again, add --nonce 1"), "{error}");
+    for _ in 0..2 {
+        fixture.run_wallet(&format!("{arguments} --nonce 1")).await.unwrap();
+    }
     assert_eq!(fixture.get_finalized_nonce(), 2);
     let balance = fixture.run_wallet("balance --key recipient.json").await;
     assert_eq!(balance, Ok(format!("{}\n", 2 * AMOUNT)));
@@ -245,16 +270,17 @@ async fn refused_deposit_keeps_its_keys_and_a_rerun_registers_them_once() {
 #[tokio::test]
 async fn validators_and_a_new_builder_exit_with_their_own_keys() {
     let mut fixture = Fixture::start(5, 2048).await;
-    let keys = (4..7)
-        .map(|index| ValidatorKey { index, secret_key: derive_secret_key(SEED, index.into()) });
-    KeyStore::create_directory(&fixture.get_path("keys"), &fixture.node.config, keys.collect(), 0)
-        .unwrap();
+    fixture.create_keys_directory("keys", 4..7);
     let error = fixture.run_wallet("exit --key keys --validator 6..7").await.unwrap_err();
     assert!(error.contains("--key lacks validator 7"), "{error}");
     let exit = fixture.start_wallet("exit --key keys --validator 4,6");
     fixture.run_wallet("register-builder --amount 7 --output builder.json").await.unwrap();
     fixture.wait_for_exit(exit).await.unwrap();
     fixture.run_until(|it| it.builder.get_state().get_builder(4).is_some()).await;
+    // The rerun finds the index of a builder that has exited.
+    let mut wallet = fixture.start_wallet("exit --key builder.json --builder 4");
+    fixture.run_until(|it| it.included.len() == 3).await;
+    wallet.kill().await.unwrap();
     fixture.run_wallet("exit --key builder.json --builder 4").await.unwrap();
     let state = &fixture.node.chain.get_finalized_anchor().state;
     assert!(state.get_builder(4).unwrap().exit_epoch.is_some());
@@ -305,10 +331,7 @@ async fn block_that_the_finalized_chain_lacks_is_no_evidence() {
 #[tokio::test]
 async fn validators_name_their_owner_which_can_then_make_them_exit() {
     let mut fixture = Fixture::start_with_accounts(5, 2048, 0).await;
-    let keys = (4..6)
-        .map(|index| ValidatorKey { index, secret_key: derive_secret_key(SEED, index.into()) });
-    KeyStore::create_directory(&fixture.get_path("keys"), &fixture.node.config, keys.collect(), 0)
-        .unwrap();
+    fixture.create_keys_directory("keys", 4..6);
     let owner = fixture.builder.derive_account_key(0);
     fixture.run_wallet(&format!("set-owner --key keys --owner {}", owner.0)).await.unwrap();
     let error = fixture.run_wallet("exit --validator 5..6").await.unwrap_err();
@@ -319,17 +342,20 @@ async fn validators_name_their_owner_which_can_then_make_them_exit() {
 }
 
 #[tokio::test]
-async fn balance_is_unproven_only_without_a_usable_root() {
+async fn balance_is_unproven_only_beyond_the_trust_period() {
     let mut fixture = Fixture::start(5, 8).await;
     let url = start_proxy(&fixture.node, |path| {
         path.contains("bootstrap").then(|| axum::http::StatusCode::GONE.into_response())
     })
     .await;
     let arguments = format!("balance --api={url}");
-    fixture.run_wallet(&arguments).await.unwrap();
-    fixture.run_wallet("balance").await.unwrap();
-    let error = fixture.run_wallet(&arguments).await.unwrap_err();
-    assert!(error.contains("cannot prove finality"), "{error}");
+    for _ in 0..2 {
+        let error = fixture.run_wallet(&arguments).await.unwrap_err();
+        assert!(error.contains("cannot prove finality"), "{error}");
+        fixture.run_wallet("balance").await.unwrap();
+    }
+    let error = fixture.run_wallet("balance --key recipient.json").await.unwrap_err();
+    assert!(error.contains("knows no finalized account"), "{error}");
 
     let expiry_slot = fixture.builder.get_state().get_slot() + 9 * 32;
     fixture.run_until(|it| it.builder.get_state().get_slot() > expiry_slot).await;
