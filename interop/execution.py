@@ -62,21 +62,30 @@ def run_logged(arguments: Sequence[str | Path], log_path: Path) -> Iterator[Proc
 class Client:
     """EthereumJS, or the program `ethrex`, on loopback and without peers."""
 
-    def __init__(self, directory: Path, name: str, ethrex: Path | None = None) -> None:
-        self.name, self.is_in_memory = name, ethrex is not None
+    def __init__(
+        self,
+        directory: Path,
+        name: str,
+        ethrex: Path | None = None,
+        data_directory: Path | None = None,
+    ) -> None:
+        """Without a `data_directory`, ethrex has its database in memory."""
+        self.name, self.is_in_memory = name, ethrex is not None and data_directory is None
+        self.data_directory = data_directory or directory / f"{name}-client"
         genesis_path, secret_path = directory / "execution-genesis.json", directory / "jwt.hex"
         addresses = [find_free_address(socket.SOCK_STREAM) for _ in range(2)]
         self.rpc_url, self.engine_url = (f"http://{address}" for address in addresses)
         rpc_port, engine_port = (address.split(":")[1] for address in addresses)
         self.arguments: list[str | Path] = [
             *["node", str(ETHEREUMJS), f"--gethGenesis={genesis_path}"],
-            *[f"--dataDir={directory / f'{name}-client'}", f"--jwtSecret={secret_path}"],
+            *[f"--dataDir={self.data_directory}", f"--jwtSecret={secret_path}"],
             *["--sync=none", "--discDns=false", "--discV4=false", "--isSingleNode"],
             *["--rpc", "--rpcAddr=127.0.0.1", f"--rpcPort={rpc_port}", "--no-logFile"],
             *["--rpcEngine", "--rpcEngineAddr=127.0.0.1", f"--rpcEnginePort={engine_port}"],
         ]
         if ethrex:
             self.arguments = [ethrex, genesis_path, secret_path, *addresses]
+            self.arguments += [data_directory] if data_directory else []
 
     def call_method(self, method: str, *parameters: str | bool) -> Any:  # noqa: ANN401
         """Returns `None` after an error."""

@@ -38,6 +38,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [large-registry](large-registry.md): A registry of millions
 - [vote-jobs](vote-jobs.md): Votes are verified in jobs
 - [engine](engine.md): The connector to an execution client
+- [false-invalid](false-invalid.md): A false `INVALID` and finality
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes at the production load
 - [flood-cost](flood-cost.md): The CPU time of floods
 - [hand-written-parts](hand-written-parts.md): Hand-written parts that crates have replaced
@@ -562,3 +563,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F746](bugs/F746-backfill-passes-the-reserve.md): Backfill filled the disk beyond its reserve (fixed)
 - [F772](bugs/F772-move-to-a-signer-draws-a-new-seed.md): A move to a signer drew a new seed for the share (fixed)
 - [F830](bugs/F830-killed-peer-counts-as-a-copy.md): A killed peer's announcement counted towards a deletion (fixed)
+- [F534](bugs/F534-one-bid-halts-a-connector.md): One bid halts a connector (partly fixed)
+- [F706](bugs/F706-finalized-block-lowered.md): The connector lowered the client's finalized block to genesis
+- [F707](bugs/F707-false-invalid-is-final.md): One false `INVALID` put a follower on another chain
+- [F749](bugs/F749-connector-repeats-a-request.md): The connector repeated a failing request for ever
+- [F870](bugs/F870-undisputed-false-invalid.md): A lasting false `INVALID` that no builder disputes is finalized (open)
+- [F871](bugs/F871-client-ignores-an-ancestor-head.md): A client that ignores an update to an ancestor cannot build after a reorganization (open)

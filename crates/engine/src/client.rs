@@ -1,7 +1,8 @@
 //! The Engine API over HTTP.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use alloy_eips::eip4895::Withdrawal;
@@ -22,15 +23,27 @@ use crate::rules::{ExecutionBlock, ExecutionConfig, Fork, RULES_VERSION};
 
 /// A repeated call starts its execution anew in some clients, so this far exceeds the API's 8 s.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_PAYLOAD_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const NO_PARAMETERS: [(); 0] = [];
 const METHOD_NOT_FOUND_CODE: i64 = -32601;
+const INTERNAL_ERROR_CODE: i64 = -32603;
+const UNKNOWN_BLOCK_CODE: i64 = -39001;
 const UNSUPPORTED_FORK_CODE: i64 = -38005;
 const OSAKA_PRECOMPILE: &str = "P256VERIFY";
 
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
-    #[error("the execution client refuses the token; check --jwt-secret and the clock")]
+    #[error(
+        "the execution client refuses the token, with HTTP status 401; check --jwt-secret and the clock"
+    )]
     Unauthorized,
+    #[error(
+        "the execution client answers with HTTP status 403; check that it permits the host name of \
+         --engine-url, as geth does with --authrpc.vhosts, and then --jwt-secret and the clock"
+    )]
+    Forbidden,
+    #[error("{method} got no answer in {} s", timeout.as_secs())]
+    Timeout { method: &'static str, timeout: Duration },
     #[error("{method} was answered with HTTP status {code}: {message}")]
     Status { method: &'static str, code: u16, message: String },
     #[error("{method} failed: {cause}")]
@@ -39,6 +52,25 @@ pub enum CallError {
     Refused { method: &'static str, code: i64, message: String },
     #[error("{0}; the execution genesis must activate Cancun, Prague or Osaka, and no later fork")]
     UnsupportedFork(String),
+}
+
+impl CallError {
+    /// Returns whether a client that is starting can give this error.
+    pub fn is_transient(&self) -> bool {
+        matches!(
+            self,
+            Self::Transport { .. }
+                | Self::Timeout { .. }
+                | Self::Status { code: 500.., .. }
+                | Self::Refused { code: INTERNAL_ERROR_CODE, .. }
+        )
+    }
+
+    /// The API specifies the code. geth has a generic one, with this message.
+    fn is_unknown_block(&self) -> bool {
+        matches!(self, Self::Refused { code, message, .. }
+            if *code == UNKNOWN_BLOCK_CODE || message.contains("block not found"))
+    }
 }
 
 #[derive(Serialize)]
@@ -98,6 +130,8 @@ pub struct ClientConfig {
     pub execution: ExecutionConfig,
     /// The blobs that the client may build into a block, if it reports that.
     pub max_blob_count: Option<u64>,
+    /// A refusal of `eth_config` that does not show whether the client lacks the method.
+    pub schedule_error: Option<CallError>,
 }
 
 /// Returns the fork of the block `genesis`, which must be the last of `schedule`.
@@ -150,28 +184,58 @@ struct BuiltPayload {
     execution_requests: Option<Vec<Bytes>>,
 }
 
+fn read_secret(path: &Path) -> Result<Hmac<Sha256>, EngineError> {
+    let create_error = |cause: String| EngineError::JwtSecret { path: path.into(), cause };
+    let bytes = std::fs::read(path).map_err(|it| create_error(it.to_string()))?;
+    let text = str::from_utf8(&bytes).unwrap_or_default().trim_start_matches('\u{feff}').trim();
+    let secret = hex::decode_to_array::<_, 32>(text).ok();
+    let signer = secret.and_then(|secret| Hmac::new_from_slice(&secret).ok());
+    signer.ok_or_else(|| {
+        create_error("expected 64 hexadecimal digits in UTF-8, and no other encoding".into())
+    })
+}
+
+/// What a failed call changes for the next ones.
+struct CallSettings {
+    signer: Hmac<Sha256>,
+    /// Doubles whenever it expires, so that the client completes even the slowest block.
+    payload_timeout: Duration,
+}
+
 pub struct EngineClient {
     endpoint: ApiClient,
-    signer: Hmac<Sha256>,
+    secret_path: PathBuf,
+    settings: Mutex<CallSettings>,
 }
 
 impl EngineClient {
     /// `secret_path` is a file with the 32 bytes of the JWT secret in hexadecimal.
     pub fn new(endpoint: ApiClient, secret_path: &Path) -> Result<Self, EngineError> {
-        let create_error =
-            |cause: String| EngineError::JwtSecret { path: secret_path.into(), cause };
-        let text =
-            std::fs::read_to_string(secret_path).map_err(|it| create_error(it.to_string()))?;
-        let secret = hex::decode_to_array::<_, 32>(text.trim()).ok();
-        let signer = secret.and_then(|secret| Hmac::new_from_slice(&secret).ok());
-        let signer = signer.ok_or_else(|| create_error("expected 64 hexadecimal digits".into()))?;
-        Ok(Self { endpoint: endpoint.with_timeout(CALL_TIMEOUT), signer })
+        let settings =
+            CallSettings { signer: read_secret(secret_path)?, payload_timeout: CALL_TIMEOUT };
+        // `call_with_timeout` has the shorter one.
+        let endpoint = endpoint.with_timeout(MAX_PAYLOAD_TIMEOUT * 2);
+        Ok(Self { endpoint, secret_path: secret_path.into(), settings: settings.into() })
+    }
+
+    fn lock_settings(&self) -> MutexGuard<'_, CallSettings> {
+        self.settings.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A client with a new data directory writes a new secret. A pipe can be read only once.
+    fn reload_secret(&self) {
+        if self.secret_path.is_file()
+            && let Ok(signer) = read_secret(&self.secret_path)
+        {
+            self.lock_settings().signer = signer;
+        }
     }
 
     fn create_token(&self, issue_time: u64) -> String {
         let parts = [r#"{"alg":"HS256","typ":"JWT"}"#, &format!(r#"{{"iat":{issue_time}}}"#)];
         let message = parts.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join(".");
-        let signature = self.signer.clone().chain_update(&message).finalize().into_bytes();
+        let signer = self.lock_settings().signer.clone();
+        let signature = signer.chain_update(&message).finalize().into_bytes();
         format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
     }
 
@@ -180,11 +244,43 @@ impl EngineClient {
         method: &'static str,
         params: impl Serialize,
     ) -> Result<T, CallError> {
+        self.call_with_timeout(method, params, CALL_TIMEOUT).await
+    }
+
+    async fn send_payload(
+        &self,
+        method: &'static str,
+        params: impl Serialize,
+    ) -> Result<Response, CallError> {
+        let timeout = self.lock_settings().payload_timeout;
+        let result = self.call_with_timeout(method, params, timeout).await;
+        match result {
+            Err(CallError::Timeout { .. }) => {
+                self.lock_settings().payload_timeout = (2 * timeout).min(MAX_PAYLOAD_TIMEOUT)
+            }
+            Err(_) => {}
+            Ok(_) => self.lock_settings().payload_timeout = CALL_TIMEOUT,
+        }
+        result.map(Response::Verdict)
+    }
+
+    async fn call_with_timeout<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: impl Serialize,
+        timeout: Duration,
+    ) -> Result<T, CallError> {
         let request = RpcRequest { jsonrpc: "2.0", id: 1, method, params };
         let token = self.create_token(read_system_time().as_secs());
-        let response = self.endpoint.post_json::<RpcResponse>(&token, &request).await;
+        let response = self.endpoint.post_json::<RpcResponse>(&token, &request);
+        let response = tokio::time::timeout(timeout, response).await;
+        let response = response.map_err(|_| CallError::Timeout { method, timeout })?;
+        if let Err(ClientError::Status { code: 401 | 403, .. }) = response {
+            self.reload_secret();
+        }
         let response = response.map_err(|cause| match cause {
-            ClientError::Status { code: 401 | 403, .. } => CallError::Unauthorized,
+            ClientError::Status { code: 401, .. } => CallError::Unauthorized,
+            ClientError::Status { code: 403, .. } => CallError::Forbidden,
             ClientError::Status { code, message } => CallError::Status { method, code, message },
             cause => CallError::Transport { method, cause },
         })?;
@@ -209,10 +305,11 @@ impl EngineClient {
     pub async fn get_config(&self) -> Result<ClientConfig, CallError> {
         let chain_id: U64 = self.call_method("eth_chainId", NO_PARAMETERS).await?;
         let genesis: RpcBlock = self.get_block(U64::ZERO).await?;
-        let schedule: Option<RpcSchedule> =
+        let (schedule, schedule_error): (Option<RpcSchedule>, _) =
             match self.call_method("eth_config", NO_PARAMETERS).await {
-                Err(CallError::Refused { code: METHOD_NOT_FOUND_CODE, .. }) => None,
-                result => result?,
+                Err(CallError::Refused { code: METHOD_NOT_FOUND_CODE, .. }) => (None, None),
+                Err(error @ CallError::Refused { .. }) => (None, Some(error)),
+                result => (result?, None),
             };
         let execution = ExecutionConfig {
             rules_version: RULES_VERSION,
@@ -222,15 +319,16 @@ impl EngineClient {
             genesis_timestamp: genesis.timestamp.to(),
         };
         let max_blob_count = schedule.and_then(|it| Some(it.current.blob_schedule?.max));
-        Ok(ClientConfig { execution, max_blob_count })
+        Ok(ClientConfig { execution, max_blob_count, schedule_error })
     }
 
     async fn get_status(&self) -> Result<ClientStatus, CallError> {
         let config = self.get_config().await?.execution;
         let head: RpcBlock = self.get_block("latest").await?;
         let finalized: Option<RpcBlock> = match self.get_block("finalized").await {
-            // The API specifies an error for a client that has no finalized block.
-            Err(CallError::Refused { .. }) => None,
+            Err(error) if error.is_unknown_block() => None,
+            // Whatever the error of a new client means, it has no finality that an update could lower.
+            Err(CallError::Refused { .. }) if head.number.is_zero() => None,
             result => result?,
         };
         let finalized = finalized.map(|block| {
@@ -255,20 +353,24 @@ impl EngineClient {
             ClientRequest::NewPayload(block) => {
                 let ExecutionBlock { payload, parent_beacon_block_root: root, requests } = &*block;
                 let blob_hashes: [Root; 0] = [];
-                let status = match fork {
+                match fork {
                     Fork::Cancun => {
-                        self.call_method("engine_newPayloadV3", (payload, blob_hashes, root)).await
+                        self.send_payload("engine_newPayloadV3", (payload, blob_hashes, root)).await
                     }
                     Fork::Prague | Fork::Osaka => {
                         let parameters = (payload, blob_hashes, root, requests);
-                        self.call_method("engine_newPayloadV4", parameters).await
+                        self.send_payload("engine_newPayloadV4", parameters).await
                     }
-                };
-                status.map(Response::Verdict)
+                }
             }
             ClientRequest::UpdateForkchoice(state, attributes) => {
                 let updated = self.call_method("engine_forkchoiceUpdatedV3", (state, attributes));
-                updated.await.map(Response::Forkchoice)
+                match updated.await {
+                    Err(CallError::Refused { code, message, .. }) => {
+                        Ok(Response::Refusal { code, message })
+                    }
+                    result => result.map(Response::Forkchoice),
+                }
             }
             ClientRequest::GetPayload { id, parent_block_root } => {
                 let method = match fork {
@@ -288,41 +390,4 @@ impl EngineClient {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn fork_is_that_of_the_genesis_block_and_no_other_may_follow() {
-        use serde_json::{Value, json};
-        let identify = |field_count: usize, schedule: Value| {
-            let mut genesis = json!({ "hash": Root::ZERO, "number": "0x0", "timestamp": "0x5" });
-            let fields = ["parentBeaconBlockRoot", "requestsHash", "blockAccessListHash"];
-            fields[..field_count].iter().for_each(|name| genesis[name] = json!(Root::ZERO));
-            let schedule: Option<_> = serde_json::from_value(schedule).unwrap();
-            identify_fork(&serde_json::from_value(genesis).unwrap(), schedule.as_ref()).ok()
-        };
-        let prague = json!({ "activationTime": 0, "precompiles": { "BLS12_G1ADD": "0x0b" } });
-        let [osaka, later] =
-            [5, 6].map(|it| json!({ "activationTime": it, "precompiles": { "P256VERIFY": "0x" } }));
-        let forks = [0, 1, 2, 3].map(|field_count| identify(field_count, Value::Null));
-        assert_eq!(forks, [None, Some(Fork::Cancun), Some(Fork::Prague), None]);
-        assert_eq!(identify(2, json!({ "current": prague })), Some(Fork::Prague));
-        assert_eq!(identify(2, json!({ "current": osaka, "next": null })), Some(Fork::Osaka));
-        assert_eq!(identify(2, json!({ "current": prague, "next": later })), None);
-        assert_eq!(identify(2, json!({ "current": later })), None);
-    }
-
-    /// ethrex sends the first under Cancun, and EthereumJS the second.
-    #[test]
-    fn built_payload_may_have_null_requests_and_further_fields() {
-        let fixture = include_str!("../tests/rules-1.json");
-        let mut fixture: serde_json::Value = serde_json::from_str(fixture).unwrap();
-        let content: Bytes = serde_json::from_value(fixture["client_blocks"][0][1].take()).unwrap();
-        let block: ExecutionBlock = ssz::Decode::from_ssz_bytes(&content[8..]).unwrap();
-        let mut json =
-            serde_json::json!({ "executionPayload": block.payload, "executionRequests": null });
-        json["executionPayload"]["requestsHash"] = "0x".into();
-        let built: BuiltPayload = serde_json::from_value(json).unwrap();
-        assert_eq!(ExecutionPayloadV3::from(built.execution_payload), block.payload);
-    }
-}
+mod tests;

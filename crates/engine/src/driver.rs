@@ -20,14 +20,16 @@ use tokio::time::Instant;
 
 use crate::client::{CallError, ClientConfig, EngineClient};
 use crate::config_file::check_config_file;
-use crate::machine::{Action, EngineMachine, Event, NodeView};
+use crate::machine::{Action, EngineMachine, Event, MachineOptions, NodeView};
 use crate::rules::{DerivationRules, ExecutionConfig, ExecutionHead};
-use crate::source::{BuildRequest, EngineSource};
+use crate::source::{BuildRequest, EngineSource, list_built_hashes};
 use crate::store::StoreError;
 use crate::{EngineError, node};
 
 const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// Without `eth_config` a client with Osaka counts as Prague, so one error must not decide that.
+const MAX_SCHEDULE_RETRY_COUNT: usize = 3;
 const BUILT_DIRECTORY: &str = "built";
 
 pub struct BuildOptions {
@@ -43,41 +45,60 @@ pub struct EngineOptions {
     pub state_directory: PathBuf,
     pub node: ApiClient,
     pub client: EngineClient,
+    /// Execution blocks that the operator has confirmed as invalid.
+    pub invalid_hashes: Vec<Root>,
     /// `None` only follows.
     pub build: Option<BuildOptions>,
 }
 
 async fn wait_for_client(client: &EngineClient) -> Result<ClientConfig, CallError> {
-    let mut log_time = Instant::now();
+    let (mut log_time, mut refusal_count) = (Instant::now(), 0);
     loop {
         match client.get_config().await {
-            Err(error @ (CallError::Transport { .. } | CallError::Status { code: 500.., .. })) => {
+            Err(error) if error.is_transient() => {
                 if log_time <= Instant::now() {
                     log_time = Instant::now() + WARNING_INTERVAL;
                     tracing::warn!(%error, "waiting for the execution client");
                 }
-                tokio::time::sleep(CONNECT_INTERVAL).await;
+            }
+            Ok(ClientConfig { schedule_error: Some(error), .. })
+                if refusal_count < MAX_SCHEDULE_RETRY_COUNT =>
+            {
+                refusal_count += 1;
+                tracing::warn!(%error, "if this persists, the fork is taken from the genesis block");
             }
             result => return result,
         }
+        tokio::time::sleep(CONNECT_INTERVAL).await;
     }
 }
 
 /// Drives the client until an error that needs the operator.
 pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineError> {
-    let EngineOptions { network, execution_path, state_directory, node, client, build } = options;
+    let EngineOptions {
+        network,
+        execution_path,
+        state_directory,
+        node,
+        client,
+        invalid_hashes,
+        build,
+    } = options;
     let describe_error =
         |cause| EngineError::StateDirectory { path: state_directory.clone(), cause };
     let disk = OsDisk::open(&state_directory).map_err(|it| describe_error(it.into()))?;
-    let ClientConfig { execution, max_blob_count } = wait_for_client(&client).await?;
+    let ClientConfig { execution, max_blob_count, .. } = wait_for_client(&client).await?;
     if let Some(count @ 1..) = max_blob_count.filter(|_| build.is_some()) {
         return Err(EngineError::BlobsPermitted(count));
     }
     check_config_file(&execution_path, execution)?;
     let rules = DerivationRules { network: network.clone(), execution };
     let fee_recipient = build.as_ref().map_or(Address::ZERO, |build| build.fee_recipient);
-    let machine =
-        EngineMachine::open(rules.clone(), &disk, fee_recipient).map_err(describe_error)?;
+    let directory = state_directory.join(BUILT_DIRECTORY);
+    let built_hashes =
+        list_built_hashes(&directory, &rules).map_err(|it| describe_error(it.into()))?;
+    let options = MachineOptions { fee_recipient, invalid_hashes, built_hashes };
+    let machine = EngineMachine::open(rules.clone(), &disk, options).map_err(describe_error)?;
     let ExecutionConfig { chain_id, fork, genesis_hash, .. } = execution;
     tracing::info!(chain_id, ?fork, %genesis_hash, "started the connector");
 
@@ -85,7 +106,6 @@ pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineErro
     // The builder has a task of its own, so that no check of a large payload delays a reveal.
     let mut builder = JoinSet::new();
     if let Some(BuildOptions { key, policy, .. }) = build {
-        let directory = state_directory.join(BUILT_DIRECTORY);
         create_directory_durably(&directory).map_err(|it| describe_error(it.into()))?;
         let (source, nodes) = (Arc::new(EngineSource { directory, requests }), vec![node.clone()]);
         builder.spawn(run_builder_with_source(network.clone(), key, nodes, policy, source));

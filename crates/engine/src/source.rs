@@ -1,13 +1,15 @@
 //! Supplies the builder with the client's blocks, and keeps each one for its reveal.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cassowary_api::schema::BidParent;
 use cassowary_node::builder::{Content, ContentRequest, PayloadSource};
 use cassowary_node::write_file_atomically;
-use cassowary_types::Slot;
+use cassowary_types::{Root, Slot};
 use tokio::sync::{mpsc, oneshot};
+
+use crate::rules::DerivationRules;
 
 /// Longer than the builder retries a reveal.
 const RETAINED_SLOT_COUNT: u64 = 8;
@@ -22,6 +24,18 @@ pub struct EngineSource {
     /// Has a file `SLOT-BLOCK_ROOT-PAYLOAD_HASH` for each content.
     pub directory: PathBuf,
     pub requests: mpsc::Sender<BuildRequest>,
+}
+
+/// Returns the hashes of the execution blocks in `directory`, which may be absent.
+pub fn list_built_hashes(directory: &Path, rules: &DerivationRules) -> io::Result<Vec<Root>> {
+    let mut hashes = Vec::new();
+    if directory.try_exists()? {
+        for entry in std::fs::read_dir(directory)? {
+            let block = rules.decode_block(&std::fs::read(entry?.path())?);
+            hashes.extend(block.map(|block| block.get_fields().block_hash));
+        }
+    }
+    Ok(hashes)
 }
 
 impl EngineSource {
@@ -73,8 +87,6 @@ impl PayloadSource for EngineSource {
 
 #[cfg(test)]
 mod tests {
-    use cassowary_types::Root;
-
     use super::*;
 
     #[test]

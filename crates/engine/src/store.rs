@@ -14,7 +14,9 @@ use cassowary_types::{Decode, Encode, Root, Slot};
 use crate::rules::ExecutionHead;
 
 const FINALIZED_FILE: &str = "finalized";
-const OUTCOMES_FILE: &str = "outcomes";
+const OUTCOMES_FILE: &str = "outcomes-2";
+/// Release 0.6.0 has stored a rejection as any other skip, so its unfinalized outcomes are derived again.
+const OLD_OUTCOMES_FILE: &str = "outcomes";
 /// The key of every frame.
 const FORMAT_VERSION: u32 = 1;
 const FRAMES_PER_READ: u64 = 4096;
@@ -29,12 +31,46 @@ pub struct Position {
     pub head: ExecutionHead,
 }
 
-/// The execution head after a block's payload, which is the one before it if that was skipped.
+/// What became of a block's payload.
 #[derive(Clone, Copy, Debug, ssz_derive::Encode, ssz_derive::Decode)]
-struct Outcome {
-    slot: Slot,
-    root: Root,
-    head: ExecutionHead,
+pub struct Outcome {
+    pub slot: Slot,
+    pub root: Root,
+    /// The execution head before the payload. The outcome is void if a revised verdict changes that.
+    pub parent_hash: Root,
+    /// The execution head after the payload, which is the one before it if that was skipped.
+    pub head: ExecutionHead,
+    /// `slot` if the client has rejected the execution block, the slot of a rejected ancestor, or else 0.
+    pub rejected_slot: Slot,
+    /// The execution block, if `rejected_slot` is not 0.
+    pub block_hash: Root,
+    /// The client has rejected the block again, after it has executed a sibling.
+    pub is_repeated: bool,
+    /// This connector's client has built the block.
+    pub is_own: bool,
+}
+
+impl Outcome {
+    pub fn create_skip(slot: Slot, root: Root, head: ExecutionHead) -> Self {
+        Self {
+            slot,
+            root,
+            parent_hash: head.hash,
+            head,
+            rejected_slot: 0,
+            block_hash: Root::ZERO,
+            is_repeated: false,
+            is_own: false,
+        }
+    }
+
+    pub fn with_executed(self, head: ExecutionHead) -> Self {
+        Self { head, rejected_slot: 0, block_hash: Root::ZERO, is_repeated: false, ..self }
+    }
+
+    pub fn is_executed(&self) -> bool {
+        self.head.hash != self.parent_hash
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -121,6 +157,7 @@ impl Store {
         } else if store.read_position(0)? != genesis {
             return Err(StoreError::OtherChain);
         }
+        disk.remove_file(OLD_OUTCOMES_FILE)?;
         store.outcome_frame_count =
             store.outcomes_file.get_length()? / get_frame_bytes::<Outcome>();
         let frames = read_frames::<Outcome>(&*store.outcomes_file, 0..store.outcome_frame_count)?;
@@ -176,26 +213,24 @@ impl Store {
         if head.number == number { Ok(head) } else { Err(StoreError::Damaged(start)) }
     }
 
-    /// Returns the execution head after the payload of the block `root`.
-    pub fn find_outcome(&self, root: Root) -> Option<ExecutionHead> {
-        self.outcomes.get(&root).map(|(_, outcome)| outcome.head)
+    /// Returns the outcome of the payload of the block `root` after the execution head `parent`.
+    pub fn find_outcome(&self, root: Root, parent: ExecutionHead) -> Option<Outcome> {
+        let (_, outcome) = self.outcomes.get(&root)?;
+        (outcome.parent_hash == parent.hash).then_some(*outcome)
     }
 
-    /// An earlier outcome of the block stands.
-    pub fn insert_outcome(
-        &mut self,
-        slot: Slot,
-        root: Root,
-        head: ExecutionHead,
-    ) -> io::Result<()> {
-        if self.outcomes.contains_key(&root) {
-            return Ok(());
-        }
-        let index = self.free_indices.pop().unwrap_or(self.outcome_frame_count);
-        let outcome = Outcome { slot, root, head };
+    /// Also returns true for a void outcome.
+    pub fn has_outcome(&self, root: Root) -> bool {
+        self.outcomes.contains_key(&root)
+    }
+
+    /// Replaces an earlier outcome of the block.
+    pub fn insert_outcome(&mut self, outcome: Outcome) -> io::Result<()> {
+        let index = self.outcomes.get(&outcome.root).map(|(index, _)| *index);
+        let index = index.or_else(|| self.free_indices.pop()).unwrap_or(self.outcome_frame_count);
         write_frame(&*self.outcomes_file, index, &outcome)?;
         self.outcome_frame_count = self.outcome_frame_count.max(index + 1);
-        self.outcomes.insert(root, (index, outcome));
+        self.outcomes.insert(outcome.root, (index, outcome));
         self.has_unsynced_write = true;
         Ok(())
     }

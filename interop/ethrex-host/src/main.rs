@@ -1,4 +1,4 @@
-//! Serves ethrex's JSON-RPC and Engine API from an in-memory store, without a peer-to-peer network.
+//! Serves ethrex's JSON-RPC and Engine API without a peer-to-peer network.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -23,6 +23,24 @@ struct Arguments {
     jwt_secret: PathBuf,
     rpc_address: SocketAddr,
     engine_address: SocketAddr,
+    /// For a RocksDB database [default: a store in memory].
+    data_directory: Option<PathBuf>,
+}
+
+/// ethrex keeps its newest states only in memory, so a start executes their blocks again.
+async fn restore_head_state(
+    store: &Store,
+    blockchain: &Blockchain,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let mut blocks = Vec::new();
+    for number in (1..=store.get_latest_block_number().await?).rev() {
+        let block = store.get_block_by_number(number).await?.ok_or("a block is missing")?;
+        if store.has_state_root(block.header.state_root)? {
+            break;
+        }
+        blocks.push(block);
+    }
+    Ok(blocks.into_iter().rev().try_for_each(|block| blockchain.add_block_pipeline(block, None))?)
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -30,9 +48,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Arguments::parse();
     let genesis = serde_json::from_slice(&std::fs::read(arguments.genesis)?)?;
     let secret = hex::decode(std::fs::read_to_string(arguments.jwt_secret)?.trim())?;
-    let mut store = Store::new("", EngineType::InMemory)?;
+    let mut store = match arguments.data_directory {
+        Some(directory) => Store::new(directory, EngineType::RocksDB)?,
+        None => Store::new("", EngineType::InMemory)?,
+    };
     store.add_initial_state(genesis).await?;
     let blockchain = Arc::new(Blockchain::default_with_store(store.clone()));
+    restore_head_state(&store, &blockchain).await?;
 
     // The API needs these parts of a peer-to-peer node. None of them listens, or gets a peer.
     let key = secp256k1::SecretKey::from_byte_array(&[1; 32])?;

@@ -8,7 +8,7 @@ use cassowary_engine::{
     Address, BuildOptions, EXECUTION_FILE, EngineClient, EngineOptions, run_engine,
 };
 use cassowary_node::builder::{BuilderKey, FixedPolicy};
-use cassowary_types::{Gwei, NetworkConfig};
+use cassowary_types::{Gwei, NetworkConfig, Root};
 
 use crate::shutdown::{ignore_hangup_signal, wait_for_shutdown_signal};
 
@@ -34,6 +34,10 @@ pub struct Arguments {
     /// --engine-url added].
     #[arg(long, value_name = "DIR")]
     state_dir: Option<PathBuf>,
+    /// The hash of an execution block that other clients reject. It is skipped, and finality no longer
+    /// waits for it. If the block is valid, the client finalizes a wrong chain.
+    #[arg(long, value_name = "HASH")]
+    confirm_invalid: Vec<Root>,
     /// A builder's key file. With it, the connector bids the client's blocks.
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -68,6 +72,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         client: EngineClient::new(arguments.engine_url, &arguments.jwt_secret)?,
         build: key.map(|key| BuildOptions { key, policy, fee_recipient }),
         node: arguments.node,
+        invalid_hashes: arguments.confirm_invalid,
         network,
         state_directory,
     };

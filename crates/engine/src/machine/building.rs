@@ -8,12 +8,16 @@ use alloy_rpc_types_engine::PayloadId;
 use cassowary_api::schema::BidParent;
 use cassowary_types::Slot;
 
-use super::executing::{Call, Forkchoice};
+use super::executing::Call;
+use super::forkchoice::Forkchoice;
 use super::{
     Action, ClientRequest, EngineMachine, Fetch, NodeRequest, Response, UNEXPECTED_RESPONSE,
 };
 use crate::rules::PayloadContext;
 use crate::store::StoreError;
+
+/// A built block is judged before the next build on its branch, so this covers long reorganizations too.
+const MAX_BUILT_HASH_COUNT: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub(super) struct Build {
@@ -118,9 +122,15 @@ impl EngineMachine {
         result: Result<Response, String>,
     ) -> Result<(), String> {
         let result = result.and_then(|response| match response {
-            Response::Forkchoice(updated) => {
-                self.record_forkchoice(forkchoice, &updated.payload_status)?;
+            Response::Forkchoice(updated) if updated.is_valid() => {
+                self.record_forkchoice(forkchoice);
                 Ok(updated.payload_id)
+            }
+            Response::Forkchoice(updated) => {
+                Err(format!("the client answers {} to a build", updated.payload_status.status))
+            }
+            Response::Refusal { code, message } => {
+                Err(format!("the client answers error {code} ({message}) to a build"))
             }
             _ => Err(UNEXPECTED_RESPONSE.into()),
         });
@@ -132,7 +142,10 @@ impl EngineMachine {
                 build.started = Some((*id, context, latest_time.min(self.now + fill_duration)));
             }
             (Ok(None), Some(_)) => {
-                self.warn_of_stall("the client refuses to build on the head");
+                self.warn_of_stall(
+                    "the client refuses to build on the head; if it keeps an orphaned block as its \
+                     head, upgrade it, or start it with an empty database",
+                );
                 self.finish_build(build_id, None)
             }
             _ => self.finish_build(build_id, None),
@@ -147,7 +160,13 @@ impl EngineMachine {
         result: Result<Response, String>,
     ) -> Result<(), String> {
         let result = result.and_then(|response| match response {
-            Response::Built(block) => Ok(block.encode()),
+            Response::Built(block) => {
+                if self.built_hashes.len() >= MAX_BUILT_HASH_COUNT {
+                    self.built_hashes.pop_front();
+                }
+                self.built_hashes.push_back(block.get_fields().block_hash);
+                Ok(block.encode())
+            }
             _ => Err(UNEXPECTED_RESPONSE.into()),
         });
         // A bid is paid even if every follower skips its payload.

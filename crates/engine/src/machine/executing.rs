@@ -1,18 +1,18 @@
 //! Gives the client the derived chain, and takes its verdicts.
 
-use std::cmp::max_by_key;
 use std::time::Duration;
 
 use alloy_rpc_types_engine::{ForkchoiceState, PayloadStatus, PayloadStatusEnum};
 use cassowary_types::{Root, Slot};
 
+use super::forkchoice::Forkchoice;
 use super::recovery::Precedent;
 use super::{
     Action, ClientBlock, ClientRequest, ClientStatus, EngineMachine, Fetch, MAX_READ_AHEAD_COUNT,
     Response, UNEXPECTED_RESPONSE,
 };
 use crate::rules::{ExecutionHead, PayloadContext, SkipReason};
-use crate::store::StoreError;
+use crate::store::{Outcome, StoreError};
 
 /// Honest builders name the derived parent, so this many others in a row suggest a false verdict.
 const SUSPICIOUS_SKIP_COUNT: u64 = 8;
@@ -23,14 +23,20 @@ pub(super) struct ClientLink {
     /// The client has this block and its ancestors.
     pub executed: ExecutionHead,
     /// The client can also have the derived blocks up to this number.
-    search_end: u64,
+    pub search_end: u64,
     /// How far below `search_end` to ask next.
     search_step: u64,
-    head_number: u64,
+    pub head_number: u64,
     /// No update names an earlier finalized block.
-    finalized: ClientBlock,
+    pub finalized: ClientBlock,
+    /// Whether the client has reported `finalized`, which otherwise starts as the genesis block.
+    pub has_finalized_block: bool,
     /// The last accepted update. It expires, since a client can restart between two calls.
-    forkchoice: Option<(ForkchoiceState, Duration)>,
+    pub forkchoice: Option<(ForkchoiceState, Duration)>,
+    /// A repair replays the blocks up to this number without moving the head back.
+    pub resend_end: u64,
+    /// The last block that the client's canonical chain was found to lack.
+    pub unlisted_hash: Root,
     pub precedent: Precedent,
 }
 
@@ -41,29 +47,15 @@ pub(super) enum Task {
     Replay(ExecutionHead),
     /// The payload of the block at `index` of the path.
     Decide { index: usize, slot: Slot },
+    /// A rejected payload. A repetition follows the execution of its sibling, and precedes the next update.
+    Recheck { outcome: Outcome, is_repetition: bool },
 }
 
 impl Task {
     pub fn get_slot(self) -> Slot {
         match self {
             Self::Replay(ExecutionHead { slot, .. }) | Self::Decide { slot, .. } => slot,
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Forkchoice {
-    pub head: ExecutionHead,
-    safe: ExecutionHead,
-    finalized: ExecutionHead,
-}
-
-impl Forkchoice {
-    pub fn get_state(&self) -> ForkchoiceState {
-        ForkchoiceState {
-            head_block_hash: self.head.hash,
-            safe_block_hash: self.safe.hash,
-            finalized_block_hash: self.finalized.hash,
+            Self::Recheck { outcome, .. } => outcome.slot,
         }
     }
 }
@@ -72,8 +64,8 @@ impl Forkchoice {
 pub(super) struct Execution {
     pub head: ExecutionHead,
     parent_hash: Root,
-    /// The root of the payload's block and the head before it, unless the payload has an outcome.
-    pub undecided: Option<(Root, ExecutionHead)>,
+    /// The payload's outcome if it is skipped, unless it has one.
+    pub undecided: Option<Outcome>,
 }
 
 /// What the running request to the client is for.
@@ -81,8 +73,20 @@ pub(super) enum Call {
     Status,
     Search(ExecutionHead),
     Execute(Execution),
-    /// Asks for the finalized block with the payload's number.
-    Compare(Execution),
+    Recheck {
+        execution: Execution,
+        recheck: (Outcome, bool),
+        start_time: Duration,
+    },
+    /// Asks for the canonical block with the payload's number. If `is_final`, another one skips the payload.
+    Compare {
+        execution: Execution,
+        is_final: bool,
+    },
+    FindRewindStep {
+        number: u64,
+        planned: Forkchoice,
+    },
     Update(Forkchoice),
     StartBuild {
         build_id: u64,
@@ -104,21 +108,23 @@ impl EngineMachine {
 
     /// Returns the next payloads that the client needs, in order.
     pub(super) fn list_tasks(&self) -> Result<Vec<Task>, StoreError> {
-        let mut tasks = Vec::new();
+        let mut tasks =
+            Vec::from_iter(self.client.as_ref().and_then(|it| self.find_recheck(it.executed)));
         if let Some(client) = self.client.as_ref().filter(|it| it.search_end <= it.executed.number)
         {
             for number in (client.executed.number + 1..).take(MAX_READ_AHEAD_COUNT) {
                 tasks.extend(self.path.find_head(number)?.map(Task::Replay));
             }
         }
-        let indices = self.path.iter_undecided().take(MAX_READ_AHEAD_COUNT - tasks.len());
+        let indices =
+            self.path.iter_undecided().take(MAX_READ_AHEAD_COUNT.saturating_sub(tasks.len()));
         tasks.extend(
             indices.map(|index| Task::Decide { index, slot: self.path.get_block(index).slot }),
         );
         Ok(tasks)
     }
 
-    /// Starts at most one call. Returns true if it has skipped a payload instead.
+    /// Starts at most one call. Returns true if it has skipped a payload or postponed a task instead.
     pub(super) fn advance_client(&mut self) -> Result<bool, StoreError> {
         if self.call.is_some() || !self.is_due(self.client_retry_time) {
             return Ok(false);
@@ -132,6 +138,14 @@ impl EngineMachine {
             return Ok(false);
         }
         let task = self.list_tasks()?.first().copied();
+        match task {
+            Some(task @ Task::Recheck { is_repetition: true, .. }) => return self.start_task(task),
+            Some(Task::Recheck { outcome, .. }) if self.postpone_unavailable_recheck(outcome) => {
+                return Ok(true);
+            }
+            Some(task) if self.is_resent(task) => return self.start_task(task),
+            _ => {}
+        }
         let is_current = task.is_none() && self.path.head_status.is_some();
         let is_stalled =
             task.is_some_and(|it| self.get_failure_count(Fetch::Payload(it.get_slot())) > 0);
@@ -145,12 +159,22 @@ impl EngineMachine {
         }
     }
 
+    fn is_resent(&self, task: Task) -> bool {
+        let Task::Replay(ExecutionHead { number, .. }) = task else { return false };
+        (self.client.as_ref())
+            .is_some_and(|it| number <= it.resend_end && number - 1 <= it.head_number)
+    }
+
     /// Returns the next block to ask for, in the search for the newest derived one that the client has.
     fn find_search_candidate(&mut self) -> Result<Option<ExecutionHead>, StoreError> {
+        let repetition_parent = self.find_repetition_parent();
         let Some(client) = &mut self.client else { return Ok(None) };
         if self.path.find_head(client.executed.number)? != Some(client.executed) {
             (client.search_end, client.search_step) = (client.executed.number, 0);
             client.executed = self.path.rules.get_genesis_head();
+        }
+        if let Some(number) = repetition_parent {
+            client.search_end = client.search_end.min(number.max(client.finalized.number));
         }
         let start = client.executed.number + 1;
         let end = client.search_end.min(self.path.get_derived_head().number);
@@ -160,70 +184,11 @@ impl EngineMachine {
         self.path.find_head(end.saturating_sub(client.search_step).max(start.midpoint(end)))
     }
 
-    /// Returns the update to `head`, or `None` if it would not keep the client's finalized block.
-    pub(super) fn plan_forkchoice(
-        &mut self,
-        head: ExecutionHead,
-    ) -> Result<Option<Forkchoice>, StoreError> {
-        let Some(client) = &self.client else { return Ok(None) };
-        let limit_head = |it: ExecutionHead| if it.number < head.number { it } else { head };
-        let floor = client.finalized;
-        match self.path.find_head(floor.number)? {
-            Some(derived) if derived.hash != floor.hash => self.warn_of_stall(&format!(
-                "the client has finalized {} as block {}, but the chain derives {}; start the \
-                 client with an empty database",
-                floor.hash, floor.number, derived.hash
-            )),
-            Some(derived) if head.number >= floor.number => {
-                let select_newer =
-                    |left, right| max_by_key(left, right, |it: &ExecutionHead| it.number);
-                let finalized = select_newer(limit_head(self.durable_head), derived);
-                let safe = select_newer(limit_head(self.path.get_justified_head()), finalized);
-                return Ok(Some(Forkchoice { head, safe, finalized }));
-            }
-            None if self.path.head_status.is_some() && head == self.path.get_derived_head() => self
-                .warn_of_stall(&format!(
-                    "the client has finalized block {}, which the node's chain lacks; the node is \
-                     behind, or the client's database is of another network",
-                    floor.number
-                )),
-            _ => {}
-        }
-        Ok(None)
-    }
-
-    /// Returns whether it has started a call. Unless `may_rewind`, the client's head only advances, so
-    /// that a restart shows its users no older block.
-    fn update_forkchoice(&mut self, may_rewind: bool) -> Result<bool, StoreError> {
-        let Some(ClientLink { executed, head_number, forkchoice, .. }) = self.client else {
-            return Ok(false);
-        };
-        if (may_rewind || executed.number > head_number)
-            && let Some(planned) = self.plan_forkchoice(executed)?
-            && forkchoice
-                .is_none_or(|(state, time)| state != planned.get_state() || self.is_due(time))
-        {
-            let request = ClientRequest::UpdateForkchoice(planned.get_state(), None);
-            self.call_client(request, Call::Update(planned));
-        }
-        Ok(self.call.is_some())
-    }
-
-    /// Returns whether the client may judge the block `number`, and otherwise makes its parent the head.
-    /// A client can misjudge a block beside its canonical chain: EthereumJS answers BLOCKHASH from that.
-    fn prepare_parent(&mut self, number: u64) -> Result<bool, StoreError> {
-        let has_started_update = self.update_forkchoice(true)?;
-        let is_canonical = self.client.as_ref().is_some_and(|client| {
-            number <= client.finalized.number
-                || client.forkchoice.is_some_and(|it| it.0.head_block_hash == client.executed.hash)
-        });
-        Ok(is_canonical && !has_started_update)
-    }
-
     fn log_skip(&mut self, slot: Slot, reason: SkipReason) {
         tracing::info!(slot, %reason, "skipped a payload");
         self.other_parent_count += u64::from(reason == SkipReason::Mismatch("parent_hash"));
-        if self.other_parent_count >= SUSPICIOUS_SKIP_COUNT {
+        if self.other_parent_count >= SUSPICIOUS_SKIP_COUNT && self.path.get_rejections().is_empty()
+        {
             self.warn_of_stall(
                 "builders extend another execution chain; if other followers advance, remove the \
                  client's database and the state directory",
@@ -237,21 +202,27 @@ impl EngineMachine {
         let (slot, rules) = (task.get_slot(), &self.path.rules);
         let Some(payload) = self.payloads.get(&slot).cloned() else { return Ok(false) };
         let checked = match task {
-            Task::Replay(head) => (payload.block.ok())
-                .filter(|block| block.get_fields().block_hash == head.hash)
-                .map(|block| (block, None)),
+            Task::Replay(ExecutionHead { hash, .. })
+            | Task::Recheck { outcome: Outcome { block_hash: hash, .. }, .. } => {
+                (payload.block.ok())
+                    .filter(|block| block.get_fields().block_hash == hash)
+                    .map(|block| (block, None))
+            }
             Task::Decide { index, .. }
                 if payload.hash == self.path.get_block(index).payload_hash =>
             {
-                let (context, root) =
-                    (self.path.get_context(index), self.path.get_block(index).root);
+                let context = self.path.get_context(index);
+                let decoded = payload.block.clone().ok();
+                let mut skipped = self.path.create_skip(index, decoded.as_deref());
+                skipped.is_own = decoded
+                    .is_some_and(|it| self.built_hashes.contains(&it.get_fields().block_hash));
                 match payload.block.and_then(|it| rules.check_context(&context, &it).map(|()| it)) {
-                    Ok(block) => Some((block, Some((root, context.parent)))),
+                    Ok(block) => Some((block, Some(skipped))),
                     Err(reason) => {
                         if !payload.is_empty {
                             self.log_skip(slot, reason);
                         }
-                        self.path.store.insert_outcome(slot, root, context.parent)?;
+                        self.path.insert_outcome(skipped)?;
                         return Ok(true);
                     }
                 }
@@ -266,8 +237,22 @@ impl EngineMachine {
         let fields = block.get_fields();
         let head = ExecutionHead { hash: fields.block_hash, number: fields.block_number, slot };
         let execution = Execution { head, parent_hash: fields.parent_hash, undecided };
-        if !self.consult_precedent(execution) && self.prepare_parent(head.number)? {
-            self.call_client(ClientRequest::NewPayload(block), Call::Execute(execution));
+        if self.consult_precedent(execution) || self.consult_canonical_chain(execution) {
+            return Ok(false);
+        }
+        if let Some(skipped) = undecided.filter(|_| self.path.invalid_hashes.contains(&head.hash)) {
+            tracing::info!(slot, "skipped a payload that --confirm-invalid names");
+            return self.record_rejection(skipped, head.hash).map(|()| true);
+        }
+        let (call, needs_update) = match task {
+            Task::Recheck { outcome, is_repetition } => {
+                let recheck = (outcome, is_repetition);
+                (Call::Recheck { execution, recheck, start_time: self.now }, !is_repetition)
+            }
+            _ => (Call::Execute(execution), !self.is_resent(task)),
+        };
+        if !needs_update || self.prepare_parent(head.number)? {
+            self.call_client(ClientRequest::NewPayload(block), call);
         }
         Ok(false)
     }
@@ -283,12 +268,21 @@ impl EngineMachine {
                 self.handle_search_result(head, hash == Some(head.hash))
             }
             (Call::Execute(execution), result) => self.handle_verdict(execution, result)?,
-            (Call::Compare(execution), Ok(Response::BlockHash(hash))) => {
-                self.handle_finalized_hash(execution, hash)?
+            (Call::Status, Err(error)) => {
+                // The client may be restarting, which can repair it.
+                self.reset_rechecks(None);
+                Err(error)
             }
-            (Call::Update(forkchoice), Ok(Response::Forkchoice(updated))) => self
-                .record_forkchoice(forkchoice, &updated.payload_status)
-                .map(|()| self.report_head(forkchoice)),
+            (Call::Recheck { execution, recheck, start_time }, result) => {
+                self.handle_recheck(execution, recheck, start_time, result)?
+            }
+            (Call::Compare { execution, is_final }, Ok(Response::BlockHash(hash))) => {
+                self.handle_canonical_hash(execution, is_final, hash)?
+            }
+            (Call::FindRewindStep { number, planned }, Ok(Response::BlockHash(hash))) => hash
+                .map(|hash| self.handle_rewind_step(number, hash, planned))
+                .ok_or_else(|| format!("the client lacks its block {number}")),
+            (Call::Update(forkchoice), Ok(response)) => self.handle_update(forkchoice, response),
             (Call::StartBuild { build_id, forkchoice, context }, result) => {
                 self.handle_started_build(build_id, forkchoice, context, result)
             }
@@ -310,18 +304,23 @@ impl EngineMachine {
             return Err(format!("the client has {actual:?}, expected {expected:?}"));
         }
         let genesis = self.path.rules.get_genesis_head();
-        let finalized = status.finalized.filter(|(block, _)| block.number <= status.head_number);
-        let (finalized, origin) = finalized
+        let (finalized, origin) = status
+            .finalized
             .unwrap_or((ClientBlock { hash: genesis.hash, number: 0 }, Default::default()));
-        self.client = Some(ClientLink {
+        let mut client = ClientLink {
             executed: genesis,
-            search_end: self.max_search_end.clamp(finalized.number, status.head_number),
+            search_end: status.head_number,
             search_step: 0,
             head_number: status.head_number,
             finalized,
+            has_finalized_block: status.finalized.is_some(),
             forkchoice: None,
+            resend_end: 0,
+            unlisted_hash: Root::ZERO,
             precedent: Precedent::new(finalized.number, origin),
-        });
+        };
+        self.apply_repair(&mut client);
+        self.client = Some(client);
         Ok(())
     }
 
@@ -359,12 +358,14 @@ impl EngineMachine {
         let error = match result {
             Ok(Response::Verdict(PayloadStatus { status: PayloadStatusEnum::Valid, .. })) => {
                 self.other_parent_count = 0;
-                if let Some((root, _)) = undecided {
-                    self.path.store.insert_outcome(slot, root, head)?;
+                match undecided {
+                    Some(skipped) => self.path.insert_outcome(skipped.with_executed(head))?,
+                    // A client with a new database can judge a child otherwise.
+                    None => self.reset_rechecks(Some(head)),
                 }
                 match &mut self.client {
                     // No update can make it canonical, so the search has to show that it is.
-                    Some(client) if number <= client.finalized.number => {}
+                    Some(client) if undecided.is_some() && number <= client.finalized.number => {}
                     Some(client) => (client.executed, client.search_end) = (head, 0),
                     None => {}
                 }
@@ -376,10 +377,9 @@ impl EngineMachine {
             })) => {
                 let accepts_parent =
                     latest_valid_hash.is_none_or(|it| it == parent_hash || it.is_zero());
-                let undecided = undecided.filter(|it| self.path.store.find_outcome(it.0).is_none());
-                if let Some((root, parent)) = undecided.filter(|_| accepts_parent) {
+                if let Some(skipped) = undecided.filter(|_| accepts_parent) {
                     tracing::info!(slot, reason = validation_error, "skipped an invalid payload");
-                    self.path.store.insert_outcome(slot, root, parent)?;
+                    self.record_rejection(skipped, head.hash)?;
                     return Ok(Ok(()));
                 }
                 format!("it rejects a block that it has accepted earlier: {validation_error}")
@@ -397,35 +397,11 @@ impl EngineMachine {
             Ok(_) => UNEXPECTED_RESPONSE.into(),
             Err(error) => error,
         };
-        Ok(Err(format!("the client has not judged block {number} of slot {slot}: {error}")))
-    }
-
-    pub(super) fn record_forkchoice(
-        &mut self,
-        forkchoice: Forkchoice,
-        status: &PayloadStatus,
-    ) -> Result<(), String> {
-        let Forkchoice { head, finalized, .. } = forkchoice;
-        self.max_search_end =
-            if status.is_valid() { u64::MAX } else { head.number.saturating_sub(1) };
-        let expiry_time = self.now + self.path.rules.network.get_slot_duration();
-        let client = self.client.as_mut().filter(|_| status.is_valid()).ok_or_else(|| {
-            format!("the client answers {} to block {} as its head", status.status, head.number)
-        })?;
-        client.forkchoice = Some((forkchoice.get_state(), expiry_time));
-        client.finalized = ClientBlock { hash: finalized.hash, number: finalized.number };
-        client.head_number = head.number;
-        Ok(())
-    }
-
-    fn report_head(&mut self, Forkchoice { head, finalized, .. }: Forkchoice) {
-        let report = (head, finalized.number);
-        if self.path.head_status.is_some()
-            && head == self.path.get_derived_head()
-            && self.reported.replace(report) != Some(report)
-        {
-            self.actions.push(Action::ReportHead { head, finalized_number: finalized.number });
-        }
+        let error = format!(
+            "the client has not judged block {number} of slot {slot}, {}: {error}",
+            head.hash
+        );
+        Ok(Err(self.fail_repair(error)))
     }
 
     /// Logs the progress once the client has been behind the node for a while.

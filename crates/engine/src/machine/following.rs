@@ -97,7 +97,9 @@ impl EngineMachine {
             return self.warn_of_stall(CONFLICT);
         }
         // The execution is this far behind, so further blocks would only take memory.
-        if self.path.finalized.0 - self.path.store.get_anchor().slot >= ANCESTORS_PER_REQUEST {
+        if self.path.finalized.0.saturating_sub(self.path.get_derived_slot())
+            >= ANCESTORS_PER_REQUEST
+        {
             return;
         }
         let first_slot = known_slot.max(self.path.rules.get_start_slot().min(end_slot) - 1);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::Address;
 use alloy_rpc_types_engine::{
     ForkchoiceState, ForkchoiceUpdated, PayloadAttributes, PayloadId, PayloadStatus,
 };
@@ -12,6 +13,16 @@ use cassowary_types::{BeaconBlock, Checkpoint, Head, Root, Signature, Slot, Tree
 
 use crate::rules::{DecodedPayload, ExecutionBlock, ExecutionConfig, ExecutionHead};
 use crate::store::SyncJob;
+
+/// What the operator and the state directory contribute to a start.
+#[derive(Default)]
+pub struct MachineOptions {
+    pub fee_recipient: Address,
+    /// Execution blocks that the operator has confirmed as invalid.
+    pub invalid_hashes: Vec<Root>,
+    /// The last execution blocks that an earlier process has built.
+    pub built_hashes: Vec<Root>,
+}
 
 /// The only claims of the node that the machine believes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +113,11 @@ pub enum Response {
     BlockHash(Option<Root>),
     Verdict(PayloadStatus),
     Forkchoice(ForkchoiceUpdated),
+    /// The client's error for an update.
+    Refusal {
+        code: i64,
+        message: String,
+    },
     Built(Box<ExecutionBlock>),
 }
 

@@ -5,13 +5,15 @@
 mod building;
 mod executing;
 mod following;
+mod forkchoice;
 mod messages;
 mod path;
 mod recovery;
+mod rejections;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use alloy_primitives::Address;
@@ -19,13 +21,15 @@ use cassowary_storage::Disk;
 use cassowary_types::{Root, Slot};
 pub use messages::{
     Action, BlockOrigin, BlockSummary, ClientBlock, ClientRequest, ClientStatus, Event,
-    NodeRequest, NodeView, Response,
+    MachineOptions, NodeRequest, NodeView, Response,
 };
 
 use self::building::Build;
 use self::executing::{Call, ClientLink};
 use self::following::Following;
+use self::forkchoice::Repair;
 use self::path::Path;
+use self::rejections::RecheckSchedule;
 use crate::rules::{DecodedPayload, DerivationRules, ExecutionHead};
 use crate::store::{Position, Store, StoreError};
 
@@ -70,14 +74,17 @@ pub struct EngineMachine {
     client: Option<ClientLink>,
     call: Option<(u64, Call)>,
     client_retry_time: Duration,
-    /// The client has refused the last update, to the block after this one. A killed client can list
-    /// blocks whose state it lacks, so the next search ends here.
-    max_search_end: u64,
+    repair: Option<Repair>,
+    /// The most blocks by which one update moves the head back. The error -38006 halves it.
+    max_rewind_depth: u64,
+    rechecks: RecheckSchedule,
     /// The payloads since the last valid one that have named another execution parent.
     other_parent_count: u64,
     /// The last reported head, and the number of its finalized block.
     reported: Option<(ExecutionHead, u64)>,
     builds: Vec<Build>,
+    /// The last execution blocks that the client has built.
+    built_hashes: VecDeque<Root>,
     /// When `Path::extended_root` expires.
     extension_end_time: Duration,
     fee_recipient: Address,
@@ -99,14 +106,14 @@ impl EngineMachine {
     pub fn open(
         rules: DerivationRules,
         disk: &dyn Disk,
-        fee_recipient: Address,
+        MachineOptions { fee_recipient, invalid_hashes, built_hashes }: MachineOptions,
     ) -> Result<Self, StoreError> {
         let (root, parent_mix) = (rules.network.genesis_block_root, rules.compute_initial_mix());
         let genesis = Position { slot: 0, root, parent_mix, head: rules.get_genesis_head() };
         let store = Store::open(disk, genesis)?;
         Ok(Self {
             durable_head: store.get_anchor().head,
-            path: Path::new(rules, store),
+            path: Path::new(rules, store, invalid_hashes),
             following: Following::default(),
             fetches: BTreeMap::new(),
             payloads: BTreeMap::new(),
@@ -114,10 +121,13 @@ impl EngineMachine {
             client: None,
             call: None,
             client_retry_time: Duration::ZERO,
-            max_search_end: u64::MAX,
+            repair: None,
+            max_rewind_depth: u64::MAX,
+            rechecks: RecheckSchedule::default(),
             other_parent_count: 0,
             reported: None,
             builds: Vec::new(),
+            built_hashes: built_hashes.into(),
             extension_end_time: Duration::ZERO,
             fee_recipient,
             syncing_anchor: None,
@@ -170,6 +180,7 @@ impl EngineMachine {
             }
         }
         self.fetch_payloads()?;
+        self.poll_rejections();
         self.log_progress();
         if self.syncing_anchor.is_none() && self.path.store.has_unsynced_write() {
             self.syncing_anchor = Some(self.path.store.get_anchor());

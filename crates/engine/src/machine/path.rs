@@ -6,8 +6,9 @@ use cassowary_api::schema::BidParent;
 use cassowary_types::{PayloadStatus, Root, Slot};
 
 use super::BlockSummary;
-use crate::rules::{DerivationRules, ExecutionHead, PayloadContext};
-use crate::store::{Position, Store, StoreError};
+use super::rejections::{EVIDENCE_SLOT_COUNT, Rejection};
+use crate::rules::{DerivationRules, ExecutionBlock, ExecutionHead, PayloadContext};
+use crate::store::{Outcome, Position, Store, StoreError};
 
 pub(super) struct Path {
     pub rules: DerivationRules,
@@ -23,10 +24,14 @@ pub(super) struct Path {
     pub head_status: Option<PayloadStatus>,
     /// A block that counts as full while it is the head, since the next proposer extends its payload.
     pub extended_root: Option<Root>,
+    /// Execution blocks that the operator has confirmed as invalid.
+    pub invalid_hashes: Vec<Root>,
+    /// Those among the payloads of `positions` that the operator has not confirmed, oldest first.
+    rejections: Vec<Rejection>,
 }
 
 impl Path {
-    pub fn new(rules: DerivationRules, store: Store) -> Self {
+    pub fn new(rules: DerivationRules, store: Store, invalid_hashes: Vec<Root>) -> Self {
         let anchor = store.get_anchor();
         Self {
             rules,
@@ -37,6 +42,8 @@ impl Path {
             justified_slot: 0,
             head_status: None,
             extended_root: None,
+            invalid_hashes,
+            rejections: Vec::new(),
         }
     }
 
@@ -84,10 +91,51 @@ impl Path {
         is_included && block.slot >= self.rules.get_start_slot()
     }
 
+    /// Returns the outcome of the payload of the block at `index`, which has a position.
+    fn find_outcome(&self, index: usize) -> Option<Outcome> {
+        self.store.find_outcome(self.blocks[index].root, self.positions[index].head)
+    }
+
+    /// Returns the outcome that skips the payload of the block at `index`, whose content is `block`.
+    pub fn create_skip(&self, index: usize, block: Option<&ExecutionBlock>) -> Outcome {
+        let Position { slot, root, head, .. } = self.positions[index];
+        let skipped = Outcome::create_skip(slot, root, head);
+        let Some(fields) = block.map(ExecutionBlock::get_fields) else { return skipped };
+        match self.rejections.iter().find(|it| it.block_hashes.contains(&fields.parent_hash)) {
+            Some(it) => {
+                Outcome { rejected_slot: it.outcome.slot, block_hash: fields.block_hash, ..skipped }
+            }
+            None => skipped,
+        }
+    }
+
+    /// The positions after the payload of `outcome` are derived anew.
+    pub fn insert_outcome(&mut self, outcome: Outcome) -> std::io::Result<()> {
+        if let Some(index) = self.find_index(outcome.root) {
+            self.positions.truncate(index + 1);
+        }
+        self.store.insert_outcome(outcome)
+    }
+
+    /// Is current after `derive_positions`.
+    pub fn get_rejections(&self) -> &[Rejection] {
+        &self.rejections
+    }
+
+    /// Returns whether the anchor may pass `rejection`.
+    fn is_settled(&self, rejection: &Rejection) -> bool {
+        let Some(sibling_slot) = rejection.sibling_slot else { return false };
+        let is_current = self.head_status.is_some() && self.iter_undecided().next().is_none();
+        rejection.outcome.is_repeated
+            && !rejection.is_disputed()
+            && sibling_slot < self.finalized.0
+            && (is_current || self.get_derived_slot() >= sibling_slot + EVIDENCE_SLOT_COUNT)
+    }
+
     /// Returns the head after the path's branch of the block at `index`, which has a position.
     fn find_head_after(&self, index: usize) -> Option<ExecutionHead> {
         match self.is_executable(index) {
-            true => self.store.find_outcome(self.blocks[index].root),
+            true => self.find_outcome(index).map(|outcome| outcome.head),
             false => Some(self.positions[index].head),
         }
     }
@@ -97,8 +145,8 @@ impl Path {
         self.rules.compute_mix(self.positions[index].parent_mix, *slot, randao_reveal)
     }
 
-    /// Extends the positions as far as outcomes are known, and stores the finalized ones. A position
-    /// precedes its block's payload, which only a finalized child decides.
+    /// Extends the positions as far as outcomes are known, and stores the finalized ones up to the first
+    /// unsettled rejection. A position precedes its block's payload, which only a finalized child decides.
     pub fn derive_positions(&mut self) -> Result<(), StoreError> {
         while let Some(&BlockSummary { slot, root, .. }) = self.blocks.get(self.positions.len())
             && let Some(head) = self.find_head_after(self.positions.len() - 1)
@@ -106,7 +154,14 @@ impl Path {
             let parent_mix = self.compute_mix(self.positions.len() - 1);
             self.positions.push_back(Position { slot, root, parent_mix, head });
         }
-        while let Some(position) = self.positions.get(1).filter(|it| it.slot <= self.finalized.0) {
+        let indices = (0..self.positions.len()).filter(|index| self.is_executable(*index));
+        let outcomes = indices.filter_map(|index| self.find_outcome(index));
+        self.rejections = Rejection::collect_from(outcomes);
+        self.rejections.retain(|it| !self.invalid_hashes.contains(&it.outcome.block_hash));
+        let unsettled = self.rejections.iter().find(|it| !self.is_settled(it));
+        let end_slot = self.finalized.0.min(unsettled.map_or(Slot::MAX, |it| it.outcome.slot));
+        self.rejections.retain(|it| it.outcome.slot >= end_slot);
+        while let Some(position) = self.positions.get(1).filter(|it| it.slot <= end_slot) {
             self.store.append_position(*position)?;
             self.positions.pop_front();
             self.blocks.pop_front();
@@ -143,7 +198,10 @@ impl Path {
     pub fn iter_undecided(&self) -> impl Iterator<Item = usize> {
         (self.positions.len() - 1..self.blocks.len()).filter(|index| {
             self.is_executable(*index)
-                && self.store.find_outcome(self.blocks[*index].root).is_none()
+                && match *index < self.positions.len() {
+                    true => self.find_outcome(*index).is_none(),
+                    false => !self.store.has_outcome(self.blocks[*index].root),
+                }
         })
     }
 
@@ -160,7 +218,7 @@ impl Path {
     /// Returns the slot of the block `root`, if it is the last one and its payload has no outcome.
     pub fn find_undecided_head_slot(&self, root: Root) -> Option<Slot> {
         let block = self.blocks.back().filter(|block| block.root == root)?;
-        self.store.find_outcome(root).is_none().then_some(block.slot)
+        (!self.store.has_outcome(root)).then_some(block.slot)
     }
 
     /// Returns the context of the payload of the block at `index`, which has a position.
@@ -177,7 +235,7 @@ impl Path {
         let (block, position) = (&self.blocks[index], self.positions.get(index)?);
         let is_full = branch.parent_payload_hash == block.payload_hash;
         let parent = match is_full && block.slot >= self.rules.get_start_slot() {
-            true => self.store.find_outcome(block.root)?,
+            true => self.find_outcome(index)?.head,
             false => position.head,
         };
         Some(PayloadContext {

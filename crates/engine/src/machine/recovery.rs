@@ -8,6 +8,7 @@ use cassowary_types::{Root, Slot};
 use super::executing::{Call, Execution};
 use super::following::ANCESTORS_PER_REQUEST;
 use super::{BlockOrigin, ClientRequest, EngineMachine, Fetch, NodeRequest};
+use crate::rules::ExecutionHead;
 use crate::store::StoreError;
 
 /// The block that the client had finalized when it was connected.
@@ -37,9 +38,23 @@ impl EngineMachine {
         let Some(end_slot) = end_slot else { return self.request_origin_ancestors(origin) };
         if execution.head.slot < end_slot {
             let request = ClientRequest::GetBlockHash(execution.head.number);
-            self.call_client(request, Call::Compare(execution));
+            self.call_client(request, Call::Compare { execution, is_final: true });
         }
         execution.head.slot < end_slot
+    }
+
+    /// Returns whether it has asked if the block of `execution` is canonical. Such a block is valid, so the
+    /// client's head need not move back to its parent.
+    pub(super) fn consult_canonical_chain(&mut self, execution: Execution) -> bool {
+        let ExecutionHead { hash, number, .. } = execution.head;
+        let may_be_listed = execution.undecided.is_some()
+            && (self.client.as_ref())
+                .is_some_and(|it| number <= it.head_number && hash != it.unlisted_hash);
+        if may_be_listed {
+            let call = Call::Compare { execution, is_final: false };
+            self.call_client(ClientRequest::GetBlockHash(number), call);
+        }
+        may_be_listed
     }
 
     /// Returns false if the node has finalized no block of the second of `origin`.
@@ -64,20 +79,31 @@ impl EngineMachine {
         }
     }
 
-    /// `hash` is that of the client's finalized block with the number of `execution`.
-    pub(super) fn handle_finalized_hash(
+    /// `hash` is that of the client's canonical block with the number of `execution`.
+    pub(super) fn handle_canonical_hash(
         &mut self,
         Execution { head, undecided, .. }: Execution,
+        is_final: bool,
         hash: Option<Root>,
     ) -> Result<Result<(), String>, StoreError> {
-        let (Some(hash), Some((root, parent)), Some(client)) = (hash, undecided, &mut self.client)
-        else {
-            return Ok(Err(format!("the client lacks its finalized block {}", head.number)));
+        let (Some(skipped), Some(client)) = (undecided, &mut self.client) else {
+            return Ok(Ok(()));
         };
-        if hash == head.hash {
-            client.executed = head;
+        match hash {
+            Some(hash) if hash == head.hash => {
+                client.executed = head;
+                self.path.insert_outcome(skipped.with_executed(head))?;
+            }
+            _ if !is_final => client.unlisted_hash = head.hash,
+            Some(_) => self.path.insert_outcome(skipped)?,
+            None => {
+                return Ok(Err(format!(
+                    "the client lacks its finalized block {}; if that persists, start the client with \
+                     an empty database",
+                    head.number
+                )));
+            }
         }
-        let outcome = if hash == head.hash { head } else { parent };
-        self.path.store.insert_outcome(head.slot, root, outcome).map(Ok).map_err(StoreError::from)
+        Ok(Ok(()))
     }
 }

@@ -76,6 +76,8 @@ pub enum Kind {
     Valid,
     /// Passes the checks, and fails in the client.
     Failing,
+    /// Extends the last failing block, or the last block of this kind after it.
+    AfterFailing,
     Empty,
     TrailingByte,
     /// The payload of the newest executed block again.
@@ -129,6 +131,8 @@ pub struct ModelChain {
     pub extends_payload: bool,
     /// The valid and the failing execution blocks, by hash.
     pub execution_blocks: HashMap<Root, ExecutionBlock>,
+    /// The failing blocks and their descendants, in the order of their creation.
+    pub failing_hashes: Vec<Root>,
 }
 
 impl ModelChain {
@@ -151,6 +155,7 @@ impl ModelChain {
             view,
             extends_payload: false,
             execution_blocks: HashMap::new(),
+            failing_hashes: Vec::new(),
         }
     }
 
@@ -204,6 +209,9 @@ impl ModelChain {
         match kind {
             Kind::Valid => {}
             Kind::Failing => fields.transactions.push(FAILING_TRANSACTION),
+            Kind::AfterFailing => {
+                fields.parent_hash = self.failing_hashes.last().copied().unwrap_or_default()
+            }
             Kind::Empty => return Vec::new(),
             // With requests, the byte would be part of the last one.
             Kind::TrailingByte => return [block.encode(), vec![0]].concat(),
@@ -234,8 +242,30 @@ impl ModelChain {
 
     /// Adds a child of `branch`, and makes its empty branch the head.
     pub fn add_block(&mut self, branch: Head, slot: Slot, kind: Kind) {
-        let (parent, content) =
-            (self.get_bid_parent(branch), self.create_content(branch, slot, kind));
+        self.insert_block(branch, slot, kind, self.create_content(branch, slot, kind));
+    }
+
+    /// Extends the head by a full block whose `content` a client has built, on any execution parent.
+    pub fn add_content(&mut self, content: Vec<u8>) {
+        let (branch, slot) = (self.view.head, self.view.head.slot + 1);
+        let is_valid = content == self.create_content(branch, slot, Kind::Valid);
+        let block = self.rules.decode_block(&content).unwrap();
+        self.execution_blocks.insert(block.get_fields().block_hash, block);
+        self.insert_block(
+            branch,
+            slot,
+            if is_valid { Kind::Valid } else { Kind::OldParent },
+            content,
+        );
+        self.view.head.payload_status = PayloadStatus::Full;
+    }
+
+    fn insert_block(&mut self, branch: Head, slot: Slot, kind: Kind, content: Vec<u8>) {
+        let parent = self.get_bid_parent(branch);
+        if matches!(kind, Kind::Failing | Kind::AfterFailing) {
+            self.failing_hashes
+                .push(self.rules.decode_block(&content).unwrap().get_fields().block_hash);
+        }
         let mut heads = [self.get_head(branch); 2];
         if matches!(kind, Kind::Valid | Kind::Failing)
             && self.create_valid_block(branch, slot).is_some()

@@ -1,7 +1,7 @@
 //! A model of an execution client. Like the real ones, it accepts withdrawals, any later timestamp, any
 //! known parent and any head. It prunes the states before the parent of its finalized block.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use alloy_rpc_types_engine::{
     ForkchoiceState, ForkchoiceUpdated, PayloadAttributes, PayloadId, PayloadStatus,
@@ -24,6 +24,15 @@ pub struct ModelClient {
     pub safe: Root,
     pub finalized: Option<ClientBlock>,
     built_blocks: Vec<ExecutionBlock>,
+    /// Valid blocks that it answers with `INVALID`, as with a full disk.
+    pub rejected_hashes: HashSet<Root>,
+    /// As EthereumJS after a kill in a reorganization: an update drops its head from the canonical chain,
+    /// unless that block has just been sent.
+    drops_named_head: bool,
+    last_sent_hash: Root,
+    /// As EthereumJS after a power loss: it accepts these canonical blocks unexecuted, and fails to make them its head.
+    stateless_hashes: HashSet<Root>,
+    pub max_reorg_depth: usize,
 }
 
 impl ModelClient {
@@ -36,6 +45,11 @@ impl ModelClient {
             safe: config.genesis_hash,
             finalized: None,
             built_blocks: Vec::new(),
+            rejected_hashes: HashSet::new(),
+            drops_named_head: false,
+            last_sent_hash: Root::ZERO,
+            stateless_hashes: HashSet::new(),
+            max_reorg_depth: usize::MAX,
         }
     }
 
@@ -56,9 +70,28 @@ impl ModelClient {
         self.blocks.retain(|_, (block_number, _)| *block_number <= number);
     }
 
+    /// Returns the number of the last canonical block before the first lost state.
+    pub fn find_last_state(&self) -> u64 {
+        let has_state =
+            |it: &&Root| self.blocks.contains_key(*it) && !self.stateless_hashes.contains(*it);
+        self.chain.iter().take_while(has_state).count() as u64 - 1
+    }
+
+    pub fn drop_named_heads(&mut self) {
+        (self.drops_named_head, self.last_sent_hash) = (true, Root::ZERO);
+    }
+
+    pub fn hide_state_after(&mut self, number: u64) {
+        self.stateless_hashes.extend(self.chain.iter().skip(number as usize + 1));
+    }
+
     fn execute_block(&mut self, block: &ExecutionBlock) -> PayloadStatus {
         let fields = block.get_fields();
-        if self.blocks.contains_key(&fields.block_hash) {
+        self.last_sent_hash = fields.block_hash;
+        if self.blocks.contains_key(&fields.block_hash)
+            && (self.chain.contains(&fields.block_hash)
+                || !self.stateless_hashes.contains(&fields.block_hash))
+        {
             return PayloadStatus::from_status(PayloadStatusEnum::Valid);
         }
         let is_pruned = self.finalized.is_some_and(|it| fields.block_number < it.number);
@@ -68,14 +101,32 @@ impl ModelClient {
         // EthereumJS answers BLOCKHASH from its canonical chain, also for a block beside it.
         if fields.transactions.contains(&FAILING_TRANSACTION)
             || !self.chain.contains(&fields.parent_hash)
+            || self.stateless_hashes.contains(&fields.parent_hash)
+            || self.rejected_hashes.contains(&fields.block_hash)
         {
             let status = PayloadStatusEnum::Invalid { validation_error: "failed".into() };
             return PayloadStatus::new(status, Some(fields.parent_hash));
         }
+        self.stateless_hashes.remove(&fields.block_hash);
         self.blocks.insert(fields.block_hash, (fields.block_number, fields.parent_hash));
         let (timestamp, parent_block_root) = (fields.timestamp, block.parent_beacon_block_root);
         self.origins.insert(fields.block_hash, BlockOrigin { timestamp, parent_block_root });
         PayloadStatus::from_status(PayloadStatusEnum::Valid)
+    }
+
+    /// Returns the answer to an update to the block `hash`, if a fault prevents it.
+    fn refuse_head(&mut self, hash: Root) -> Option<Response> {
+        let index = self.chain.iter().position(|it| *it == hash);
+        let create_refusal = |code| Some(Response::Refusal { code, message: String::new() });
+        if self.stateless_hashes.contains(&hash) {
+            return create_refusal(-32602);
+        }
+        if index.is_some_and(|index| self.chain.len() - 1 - index > self.max_reorg_depth) {
+            return create_refusal(-38006);
+        }
+        self.drops_named_head &= hash != self.last_sent_hash;
+        self.chain.truncate(index.filter(|index| self.drops_named_head && *index > 0)?);
+        Some(Response::Forkchoice(ForkchoiceUpdated::from_status(PayloadStatusEnum::Syncing)))
     }
 
     fn update_forkchoice(
@@ -89,6 +140,7 @@ impl ModelClient {
         let get_parent = |hash: &Root| Some(self.blocks[hash].1).filter(|it| !it.is_zero());
         self.chain = std::iter::successors(Some(state.head_block_hash), get_parent).collect();
         self.chain.reverse();
+        self.drops_named_head = false;
         let [safe_number, number] =
             [state.safe_block_hash, state.finalized_block_hash].map(|hash| {
                 self.chain.iter().position(|it| *it == hash).expect("an ancestor of the head")
@@ -128,7 +180,9 @@ impl ModelClient {
             }
             ClientRequest::NewPayload(block) => Response::Verdict(self.execute_block(block)),
             ClientRequest::UpdateForkchoice(state, attributes) => {
-                Response::Forkchoice(self.update_forkchoice(*state, attributes.as_deref()))
+                self.refuse_head(state.head_block_hash).unwrap_or_else(|| {
+                    Response::Forkchoice(self.update_forkchoice(*state, attributes.as_deref()))
+                })
             }
             ClientRequest::GetPayload { id, .. } => {
                 let block = self.built_blocks.get(u64::from_le_bytes(id.0.0) as usize);

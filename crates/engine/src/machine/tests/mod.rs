@@ -2,12 +2,13 @@
 
 mod chain;
 mod client;
+mod false_rejections;
 mod random;
+mod repairs;
 mod world;
 
 use std::iter::repeat_n;
 
-use alloy_primitives::Address;
 use alloy_rpc_types_engine::{PayloadStatus as Verdict, PayloadStatusEnum};
 use cassowary_api::BlockId;
 use cassowary_storage::{Disk, MemoryDisk};
@@ -56,7 +57,8 @@ fn invalid_payload_is_skipped() {
     let mut world = World::default();
     world.chain.add_full_blocks([Kind::Valid, Kind::Failing, Kind::Valid]);
     world.expect_convergence();
-    assert_eq!(world.sent_numbers, [1, 2, 2]);
+    // The rejection is repeated after the execution of its sibling.
+    assert_eq!(world.sent_numbers, [1, 2, 2, 2]);
 }
 
 #[test]
@@ -260,7 +262,7 @@ fn state_of_another_execution_chain_is_refused() {
     let world = create_finalized_world();
     let mut rules = world.chain.rules.clone();
     rules.execution.chain_id += 1;
-    let result = EngineMachine::open(rules, &world.disk.copy_synced(), Address::ZERO);
+    let result = EngineMachine::open(rules, &world.disk.copy_synced(), Default::default());
     assert!(matches!(result.err(), Some(StoreError::OtherChain)));
 }
 

@@ -1,5 +1,7 @@
 //! Seeded runs with every fault at once. `World` checks safety throughout, and the end checks convergence.
 
+use std::collections::HashSet;
+
 use alloy_rpc_types_engine::{PayloadStatus as Verdict, PayloadStatusEnum};
 use cassowary_storage::{Disk, MemoryDisk};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
@@ -18,6 +20,8 @@ struct Run {
     slot: Slot,
     /// Earlier heads, which a node on another fork or behind a proxy can still have.
     old_heads: Vec<Head>,
+    /// The blocks that the client has had to reject once, whatever their validity.
+    rejected_hashes: HashSet<Root>,
 }
 
 impl Run {
@@ -91,11 +95,33 @@ impl Run {
         }
     }
 
+    /// Causes a fault that the client shows only in its answers to updates.
+    fn damage_client(&mut self) {
+        let finalized_number = self.world.chain.get_finalized_head().number;
+        let (client, random) = (&mut self.world.client, &mut self.random);
+        let number = client.get_head().number.saturating_sub(random.random_range(1..10));
+        match random.random_range(0..3) {
+            0 => client.drop_named_heads(),
+            // No sequence of updates passes more lost states than the limit.
+            _ if client.max_reorg_depth < usize::MAX => {}
+            1 => client.hide_state_after(number.max(finalized_number)),
+            _ => client.lose_state_after(number.max(finalized_number)),
+        }
+    }
+
     fn answer_request(&mut self, fault_share: f64) {
         let index = self.random.random_range(0..self.world.pending.len());
         let action = self.world.pending.remove(index).unwrap();
         let is_faulty = self.random.random_bool(fault_share);
-        let (id, result) = match (action, self.random.random_range(0..3)) {
+        let (id, result) = match (action, self.random.random_range(0..4)) {
+            (Action::SendToClient { id, request: ClientRequest::NewPayload(block) }, 3)
+                if is_faulty && self.rejected_hashes.insert(block.get_fields().block_hash) =>
+            {
+                self.world.client.rejected_hashes.insert(block.get_fields().block_hash);
+                let result = self.world.call_client(&ClientRequest::NewPayload(block));
+                self.world.client.rejected_hashes.clear();
+                (id, result)
+            }
             (Action::SendToNode { id, request }, 0) if is_faulty => {
                 let head_root: Root = self.old_heads.choose(&mut self.random).unwrap().root;
                 (id, self.world.chain.answer_request(&request, head_root))
@@ -129,11 +155,28 @@ fn run_seed(seed: u64) -> (u64, usize) {
     let fault_share = *[0.0, 0.02, 0.2].choose(&mut random).unwrap();
     let crash_share = *[0.0, 0.001, 0.01].choose(&mut random).unwrap();
     let early_block_count = *[0, 0, 200].choose(&mut random).unwrap();
-    let mut run = Run { old_heads: vec![world.chain.view.head], world, random, slot: 0 };
+    let mut run = Run {
+        old_heads: vec![world.chain.view.head],
+        world,
+        random,
+        slot: 0,
+        rejected_hashes: HashSet::new(),
+    };
+    run.world.client.max_reorg_depth = if seed % 4 == 3 { 5 } else { usize::MAX };
     (0..early_block_count).for_each(|_| run.advance_chain());
     for _ in 0..4000 {
         if run.random.random_bool(crash_share) {
             run.inject_crash();
+        }
+        if run.random.random_bool(crash_share / 2.0) {
+            run.damage_client();
+        }
+        // A client that has lost both its finalized block and a state needs an empty database.
+        if run.world.client.finalized.is_none() {
+            let number = run.world.client.find_last_state();
+            if number < run.world.client.get_head().number {
+                run.world.restart_client_at(number);
+            }
         }
         match run.random.random_range(0..100) {
             0..3 => run.advance_chain(),

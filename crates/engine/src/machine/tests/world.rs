@@ -1,15 +1,14 @@
 //! Connects a machine to the models, and checks each of its requests.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
-use alloy_primitives::Address;
 use cassowary_storage::MemoryDisk;
 use cassowary_types::{Head, Root, Slot};
 
 use super::chain::{ModelChain, create_rules};
 use super::client::ModelClient;
-use crate::machine::{Action, ClientRequest, EngineMachine, Event, Response};
+use crate::machine::{Action, ClientRequest, EngineMachine, Event, MachineOptions, Response};
 use crate::rules::DerivationRules;
 
 const MAX_STEP_COUNT: usize = 100_000;
@@ -34,6 +33,11 @@ pub struct World {
     builds: Vec<(Head, Slot)>,
     /// Whether each finished build has a content.
     pub build_results: HashMap<u64, bool>,
+    last_content: Option<Vec<u8>>,
+    /// The valid blocks that the client has rejected. It builds on another parent while they are skipped.
+    misjudged_hashes: HashSet<Root>,
+    /// For the next start of the machine.
+    pub invalid_hashes: Vec<Root>,
 }
 
 impl Default for World {
@@ -47,7 +51,7 @@ impl World {
         let disk = MemoryDisk::default();
         Self {
             client: ModelClient::new(rules.execution),
-            machine: EngineMachine::open(rules.clone(), &disk, Address::ZERO).unwrap(),
+            machine: EngineMachine::open(rules.clone(), &disk, Default::default()).unwrap(),
             chain: ModelChain::new(rules),
             disk,
             pending: VecDeque::new(),
@@ -59,11 +63,16 @@ impl World {
             head_numbers: Vec::new(),
             builds: Vec::new(),
             build_results: HashMap::new(),
+            last_content: None,
+            misjudged_hashes: HashSet::new(),
+            invalid_hashes: Vec::new(),
         }
     }
 
     pub fn restart_machine(&mut self, disk: MemoryDisk) {
-        self.machine = EngineMachine::open(self.chain.rules.clone(), &disk, Address::ZERO).unwrap();
+        let options =
+            MachineOptions { invalid_hashes: self.invalid_hashes.clone(), ..Default::default() };
+        self.machine = EngineMachine::open(self.chain.rules.clone(), &disk, options).unwrap();
         self.disk = disk;
         self.pending.clear();
         self.poll_machine();
@@ -93,8 +102,12 @@ impl World {
                     let (branch, slot) = self.builds[build_id as usize];
                     let expected =
                         self.chain.create_valid_block(branch, slot).map(|it| it.encode());
-                    assert!(content.is_none() || content == expected, "an invalid block was built");
+                    assert!(
+                        content.is_none() || content == expected || self.is_misjudged(branch),
+                        "an invalid block was built"
+                    );
                     assert_eq!(self.build_results.insert(build_id, content.is_some()), None);
+                    self.last_content = content;
                 }
                 Action::ReportHead { .. } => {}
                 action => self.pending.push_back(action),
@@ -121,16 +134,35 @@ impl World {
         build_id
     }
 
+    /// Returns what the client builds for the slot after the head's.
+    pub fn build_content(&mut self) -> Vec<u8> {
+        let id = self.request_build(self.chain.view.head, self.chain.view.head.slot + 1);
+        while !self.build_results.contains_key(&id) {
+            self.run_steps(1);
+        }
+        self.last_content.take().unwrap()
+    }
+
+    /// Returns whether `branch` has a block that the client has falsely rejected.
+    fn is_misjudged(&self, branch: Head) -> bool {
+        self.iter_ancestors(self.chain.get_head(branch).hash)
+            .any(|it| self.misjudged_hashes.contains(&it))
+    }
+
     pub fn advance_time(&mut self) {
         self.now = self.wake_time;
         self.poll_machine();
     }
 
-    fn is_finalized(&self, hash: Root) -> bool {
+    fn iter_ancestors(&self, hash: Root) -> impl Iterator<Item = Root> {
         let blocks = &self.chain.execution_blocks;
-        let get_parent = |hash: &Root| blocks.get(hash).map(|it| it.get_fields().parent_hash);
-        std::iter::successors(Some(self.chain.get_finalized_head().hash), get_parent)
-            .any(|it| it == hash)
+        std::iter::successors(Some(hash), |hash| {
+            blocks.get(hash).map(|it| it.get_fields().parent_hash)
+        })
+    }
+
+    fn is_finalized(&self, hash: Root) -> bool {
+        self.iter_ancestors(self.chain.get_finalized_head().hash).any(|it| it == hash)
     }
 
     /// Lets the client handle `request`, and checks that against the model chain.
@@ -140,15 +172,24 @@ impl World {
             ClientRequest::NewPayload(block) => {
                 let expected = self.chain.execution_blocks.get(&block.get_fields().block_hash);
                 assert_eq!(expected, Some(&**block), "the checks have passed a trap");
+                let hash = block.get_fields().block_hash;
+                if matches!(&result, Ok(Response::Verdict(verdict)) if verdict.is_invalid())
+                    && !self.chain.failing_hashes.contains(&hash)
+                {
+                    self.misjudged_hashes.insert(hash);
+                }
                 self.sent_numbers.push(block.get_fields().block_number);
             }
             ClientRequest::UpdateForkchoice(state, _) => {
                 assert!(self.is_finalized(state.finalized_block_hash), "finality is premature");
-                if self.client.get_head().hash == state.head_block_hash {
-                    let number = self.client.finalized.unwrap().number;
-                    assert!(number >= self.finalized_floor, "finality has reverted to {number}");
+                let number = self.iter_ancestors(state.finalized_block_hash).count() as u64 - 1;
+                assert!(number >= self.finalized_floor, "finality has reverted to {number}");
+                if matches!(&result, Ok(Response::Forkchoice(updated)) if updated.is_valid()) {
                     (self.finalized_floor, self.has_lost_floor) = (number, false);
                     self.head_numbers.push(self.client.get_head().number);
+                } else if self.client.finalized.is_none() {
+                    // A block that the client drops is lost as in `restart_client_at`.
+                    self.finalized_floor = self.finalized_floor.min(self.client.get_head().number);
                 }
             }
             _ => {}
