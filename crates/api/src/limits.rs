@@ -124,6 +124,11 @@ pub const MAX_BID_SLOT_DISTANCE: u64 = 2;
 pub const MAX_PENDING_EVENT_COUNT: usize = 4096;
 /// A subscriber that falls this many events behind is disconnected.
 pub const MAX_SUBSCRIBER_LAG: usize = 1024;
+/// So is one that has not read an attester slashing when newer ones have this size. It is a part of
+/// `MAX_EVENT_BYTES`.
+pub const MAX_SLASHING_EVENT_BYTES: usize = 3 * MIB;
+/// Such an event is sent in pieces, so that a slow connection keeps only a few of them in memory.
+pub const EVENT_PIECE_BYTES: usize = 4096;
 /// Sets of topics with a channel of their own. Further sets filter the channel of all topics.
 pub const MAX_EVENT_CHANNEL_COUNT: usize = 16;
 pub const EVENT_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
