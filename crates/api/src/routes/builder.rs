@@ -64,7 +64,8 @@ impl BuilderTerms {
     pub fn new(state: &BeaconState, config: &NetworkConfig, key: &PublicKey, slot: Slot) -> Self {
         let rules = config.schedule.advance_rules(*state.get_rules(), get_epoch(slot));
         let builder = state.find_builder_index(key).and_then(|index| {
-            Some(BuilderFunds { index, max_bid_value: state.get_max_bid_value(index)? })
+            let max_bid_value = state.compute_bid_funds(index, slot, &config.schedule)?;
+            Some(BuilderFunds { index, max_bid_value })
         });
         Self { builder, max_payload_bytes: rules.parameters.max_payload_bytes }
     }
@@ -126,7 +127,7 @@ fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<Submissi
     // The head thread checks a bid on any other parent, and drops an insolvent one silently.
     let state = &snapshot.head_state;
     if bid.message.parent_block_root == state.get_latest_block_root() {
-        let result = check_bid_funds(state, &bid.message);
+        let result = check_bid_funds(state, &bid.message, &server.config.schedule);
         result.map_err(|error| ApiError::BadRequest(format!("the bid is not covered: {error}")))?;
     }
     Ok(SubmissionStatus::New(body))

@@ -6,15 +6,13 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::{Request, State};
 use bytes::Bytes;
+use cassowary_protocol::Slashing;
 use cassowary_protocol::operations::OperationRefusal;
-use cassowary_state::{
-    BeaconState, LedgerError, OperationError, Supply, admit_operation, check_attester_slashing,
-    check_proposer_slashing,
-};
+use cassowary_state::{BeaconState, LedgerError, Supply, admit_operation};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Decode, Encode, Gwei, NetworkConfig, PublicKey, Role, SignedOperation, SignedVoluntaryExit,
-    Slot, get_epoch, read_system_time,
+    AttesterSlashing, Decode, Encode, Gwei, NetworkConfig, ProposerSlashing, PublicKey, Role,
+    SignedOperation, SignedVoluntaryExit, Slot, get_epoch, read_system_time,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -215,15 +213,18 @@ async fn submit_as_operation<Message: Decode + Encode + DeserializeOwned + 'stat
     })
 }
 
-async fn submit_slashing<Slashing: Decode + Encode + DeserializeOwned + 'static>(
+async fn submit_slashing<Evidence: Slashing + DeserializeOwned + 'static>(
     server: Arc<Server>,
     account: &Arc<Account>,
     (topic, request): (Topic, Request),
-    check: fn(&BeaconState, &Slashing, &NetworkConfig) -> Result<(), OperationError>,
 ) -> ApiResult<()> {
-    let verify = move |slashing, body, state: &BeaconState, config: &NetworkConfig| {
-        check(state, &slashing, config).map_err(|error| ApiError::BadRequest(error.to_string()))?;
-        Ok(body)
+    let verify = |slashing: Evidence, body, state: &BeaconState, config: &NetworkConfig| {
+        if slashing.is_beyond_upgrade(state, config) {
+            let subject = format!("the upgrade of the evidence's epoch {}", slashing.get_epoch());
+            return Err(ApiError::NotYetVerified(subject));
+        }
+        let result = slashing.check_evidence(state, config);
+        result.map(|()| body).map_err(|error| ApiError::BadRequest(error.to_string()))
     };
     let (body, _guards) = verify_submission(&server, account, (topic, request), verify).await?;
     let build_query = |reply| Query::SubmitSlashing { topic, body, reply };
@@ -236,13 +237,7 @@ pub async fn submit_proposer_slashing(
     Extension(account): RequestAccount,
     request: Request,
 ) -> ApiResult<()> {
-    submit_slashing(
-        server,
-        &account,
-        (Topic::ProposerSlashing, request),
-        |state, slashing, config| check_proposer_slashing(state, slashing, config, true),
-    )
-    .await
+    submit_slashing::<ProposerSlashing>(server, &account, (Topic::ProposerSlashing, request)).await
 }
 
 pub async fn submit_attester_slashing(
@@ -250,11 +245,5 @@ pub async fn submit_attester_slashing(
     Extension(account): RequestAccount,
     request: Request,
 ) -> ApiResult<()> {
-    submit_slashing(
-        server,
-        &account,
-        (Topic::AttesterSlashing, request),
-        |state, slashing, config| check_attester_slashing(state, slashing, config, true).map(drop),
-    )
-    .await
+    submit_slashing::<AttesterSlashing>(server, &account, (Topic::AttesterSlashing, request)).await
 }

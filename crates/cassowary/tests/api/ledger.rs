@@ -2,13 +2,14 @@
 
 use cassowary_state::{
     BlockOptions, ChainBuilder, GenesisLedger, GenesisOptions, GenesisParameters, create_genesis,
-    derive_secret_key,
+    derive_builder_secret_key, derive_secret_key,
 };
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Action, Allocation, Operation, Parameters, PublicKey, Role, Schedule, SignatureScheme,
-    SignedOperation, Subjects, Transfer, Upgrade, read_system_time,
+    Action, Allocation, Domain, ExecutionPayloadBid, Operation, Parameters, PublicKey, Role,
+    Schedule, SignatureScheme, SignedExecutionPayloadBid, SignedOperation, Subjects, Transfer,
+    TreeHash, Upgrade, read_system_time,
 };
 use serde_json::{Value, json};
 
@@ -64,15 +65,60 @@ async fn invalid_operation_gets_400_with_its_cause_and_never_reaches_the_pool() 
     assert_eq!(pooled.to_vec(), [valid]);
 }
 
-#[tokio::test]
-async fn operation_gets_503_while_the_head_precedes_the_upgrade_of_the_clock() {
-    let builder = ChainBuilder::with_options(&GenesisOptions {
+/// The clock has just passed the upgrade to version 2, and the head is the genesis block.
+fn create_builder_before_upgrade() -> ChainBuilder {
+    let upgrade = Upgrade { builder_funds: 40, ..Upgrade::new(256) };
+    ChainBuilder::with_options(&GenesisOptions {
+        builder_count: 4,
+        parameters: None,
         seed: SEED,
         genesis_time: read_system_time().as_secs() - SLOTS_PER_PERIOD,
         slot_duration_ms: 1000,
-        schedule: Schedule::new(vec![Upgrade::new(256)]).unwrap(),
+        schedule: Schedule::new(vec![upgrade]).unwrap(),
         ..GenesisOptions::default()
-    });
+    })
+}
+
+#[tokio::test]
+async fn bid_and_terms_have_the_funds_of_an_upgrade_that_the_head_precedes() {
+    let builder = create_builder_before_upgrade();
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let (state, config) = (builder.get_state(), builder.get_config());
+    let key = state.get_registry().get_builder_keys()[0];
+    let terms = node.client.get_builder_terms(&key, SLOTS_PER_PERIOD).await.unwrap();
+    assert_eq!(terms.builder.unwrap().max_bid_value, 10);
+    let sign_bid = |value| {
+        let (parent_block_root, slot) = (state.get_latest_block_root(), SLOTS_PER_PERIOD);
+        let message = ExecutionPayloadBid { parent_block_root, slot, value, ..Default::default() };
+        let root = config.get_signing_root(Domain::Builder, message.tree_hash_root());
+        let signature = config.signature_scheme.sign(&derive_builder_secret_key(SEED, 0), root);
+        json!(SignedExecutionPayloadBid { message, signature })
+    };
+    let url = format!("{}/eth/v1/beacon/execution_payload_bids", node.client.get_url());
+    let (code, message) = post_json(url.clone(), sign_bid(11)).await;
+    assert!(code == 400 && message.contains("not covered"), "{message}");
+    assert_eq!(tokio::join!(post_json(url, sign_bid(10)), node.answer_query()).0.0, 200);
+}
+
+#[tokio::test]
+async fn evidence_beyond_the_next_upgrade_gets_503_with_its_cause() {
+    let builder = create_builder_before_upgrade();
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let mut slashing = builder.build_proposer_slashing(5);
+    for header in [&mut slashing.signed_header_1, &mut slashing.signed_header_2] {
+        header.message.slot = SLOTS_PER_PERIOD;
+        let root =
+            node.config.get_block_signing_root(SLOTS_PER_PERIOD, header.message.tree_hash_root());
+        header.signature = node.config.signature_scheme.sign(&derive_secret_key(SEED, 5), root);
+    }
+    let url = format!("{}/eth/v1/beacon/pool/proposer_slashings", node.client.get_url());
+    let (code, message) = post_json(url, json!(slashing)).await;
+    assert!(code == 503 && message.contains("epoch 256"), "{message}");
+}
+
+#[tokio::test]
+async fn operation_gets_503_while_the_head_precedes_the_upgrade_of_the_clock() {
+    let builder = create_builder_before_upgrade();
     let node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let exit = Action::Exit(Subjects::new(Role::Validator, [3]).unwrap());
     let keys = [&derive_secret_key(SEED, 3)];

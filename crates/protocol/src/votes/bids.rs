@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cassowary_state::{BeaconState, check_bid, check_bid_funds};
 use cassowary_types::{
     Domain, ExecutionPayloadBid, NetworkConfig, PayloadStatus, Root, SignedExecutionPayloadBid,
-    Slot, Timestamp, TreeHash, get_epoch,
+    Slot, Timestamp, TreeHash,
 };
 
 use super::batch::VoteVerifier;
@@ -54,12 +54,7 @@ fn load_funding_state(chain: &mut Chain, bid: &ExecutionPayloadBid) -> Arc<Beaco
     if root != head_root && !is_head_parent {
         return head_state;
     }
-    // Empty slots only raise a balance, except for an upgrade, which can end free bids.
-    let schedule = &chain.get_config().schedule;
-    let parent_slot = chain.get_block(root).map_or(0, |parent| parent.header.slot);
-    let upgrade = schedule.get_next_upgrade(get_epoch(parent_slot));
-    let slot = if upgrade.is_some_and(|it| it.epoch <= get_epoch(bid.slot)) { bid.slot } else { 0 };
-    chain.get_state_within_budget(root, slot).unwrap_or(head_state)
+    chain.get_state_within_budget(root, 0).unwrap_or(head_state)
 }
 
 impl BidPool {
@@ -124,7 +119,8 @@ impl BidPool {
         let extends_parent = parent_hashes.contains(&parent_payload_hash);
         reject_unless(extends_parent, "parent_payload_hash is on neither branch of the parent")?;
         // The sender can have judged by another head.
-        ignore_unless(check_bid_funds(&load_funding_state(chain, bid), bid).is_ok())?;
+        let state = load_funding_state(chain, bid);
+        ignore_unless(check_bid_funds(&state, bid, &chain.get_config().schedule).is_ok())?;
 
         if self.auctions.len() >= MAX_BIDS && !self.auctions.contains_key(&key) {
             self.evict_oldest_parent(chain);

@@ -65,6 +65,7 @@ pub use self::repair::{RepairCursors, SlotDigest};
 pub(crate) use self::samples::SlotSigners;
 use self::seats::{PtcPool, SyncPool};
 use self::slasher::{Slasher, find_evidence};
+pub use self::slashings::Slashing;
 use self::slashings::SlashingPool;
 use self::subnet::{SubnetPool, SubnetVote};
 use self::verify::{VoteContexts, check_due, read_aggregate};

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use cassowary_state::BeaconState;
+use cassowary_state::{
+    BeaconState, OperationError, check_attester_slashing, check_proposer_slashing,
+};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    AttesterSlashing, Decode, Encode, Epoch, IndexedAttestation, ProposerSlashing, Root,
-    SignedBeaconBlockHeader, TreeHash, get_epoch,
+    AttesterSlashing, Decode, Encode, Epoch, NetworkConfig, ProposerSlashing, Root, get_epoch,
 };
 
 use super::Pools;
@@ -21,8 +22,19 @@ pub trait Slashing: Decode + Encode {
     fn get_max_index(&self) -> Option<u64>;
     /// Returns the latest epoch whose domain the evidence uses.
     fn get_epoch(&self) -> Epoch;
-    /// Checks everything that does not depend on a state.
-    fn is_valid(&self, chain: &Chain) -> bool;
+    /// Applies the checks of a block on `state`, with the signatures.
+    fn check_evidence(
+        &self,
+        state: &BeaconState,
+        config: &NetworkConfig,
+    ) -> Result<(), OperationError>;
+
+    /// Returns whether the evidence names an epoch beyond an upgrade that `state` has not reached. Its
+    /// signatures are then valid on one side of that upgrade at most, so no node can judge or forward it.
+    fn is_beyond_upgrade(&self, state: &BeaconState, config: &NetworkConfig) -> bool {
+        let next_upgrade = config.schedule.get_next_upgrade(state.get_epoch());
+        next_upgrade.is_some_and(|upgrade| upgrade.epoch <= self.get_epoch())
+    }
 }
 
 impl Slashing for ProposerSlashing {
@@ -38,19 +50,12 @@ impl Slashing for ProposerSlashing {
         get_epoch(self.signed_header_1.message.slot)
     }
 
-    fn is_valid(&self, chain: &Chain) -> bool {
-        let config = chain.get_config();
-        let is_signed = |header: &SignedBeaconBlockHeader| {
-            let root =
-                config.get_block_signing_root(header.message.slot, header.message.tree_hash_root());
-            let key = chain.get_registry().get_validator_key(header.message.proposer_index);
-            key.is_some_and(|key| config.signature_scheme.verify(key, root, &header.signature))
-        };
-        let (first, second) = (&self.signed_header_1.message, &self.signed_header_2.message);
-        first != second
-            && (first.slot, first.proposer_index) == (second.slot, second.proposer_index)
-            && is_signed(&self.signed_header_1)
-            && is_signed(&self.signed_header_2)
+    fn check_evidence(
+        &self,
+        state: &BeaconState,
+        config: &NetworkConfig,
+    ) -> Result<(), OperationError> {
+        check_proposer_slashing(state, self, config, true)
     }
 }
 
@@ -70,20 +75,12 @@ impl Slashing for AttesterSlashing {
         self.attestation_1.data.target.epoch.max(self.attestation_2.data.target.epoch)
     }
 
-    fn is_valid(&self, chain: &Chain) -> bool {
-        let (config, keys) = (chain.get_config(), chain.get_registry().get_validator_keys());
-        let is_signed = |vote: &IndexedAttestation| {
-            let indices = &vote.attesting_indices;
-            let root = config.get_vote_signing_root(&vote.data);
-            let signers = indices.iter().map(|index| *index as u32);
-            let signer_keys = chain.get_registry().iter_validator_keys(signers);
-            indices.is_sorted_by(|left, right| left < right)
-                && indices.last().is_some_and(|index| *index < keys.len() as u64)
-                && config.signature_scheme.fast_aggregate_verify(signer_keys, root, &vote.signature)
-        };
-        self.attestation_1.data.is_slashable_with(&self.attestation_2.data)
-            && is_signed(&self.attestation_1)
-            && is_signed(&self.attestation_2)
+    fn check_evidence(
+        &self,
+        state: &BeaconState,
+        config: &NetworkConfig,
+    ) -> Result<(), OperationError> {
+        check_attester_slashing(state, self, config, true).map(drop)
     }
 }
 
@@ -147,14 +144,14 @@ impl<T: Slashing> SlashingPool<T> {
         let offenders = slashing.get_offenders();
         reject_unless(!offenders.is_empty(), "the slashing names no validator twice")?;
         ignore_unless(offenders.iter().any(|index| self.needs_evidence(chain, *index)))?;
-        let find_key = |index| chain.get_registry().get_validator_key(index);
-        ignore_unless(slashing.get_max_index().and_then(find_key).is_some())?;
-        // Beyond an upgrade that is still ahead, neither a block nor a peer without it would verify the evidence.
-        let newest_epoch = get_epoch(chain.iter_blocks(0).next_back().map_or(0, |(slot, _)| slot));
-        let next_upgrade = chain.get_config().schedule.get_next_upgrade(newest_epoch);
-        ignore_unless(next_upgrade.is_none_or(|upgrade| slashing.get_epoch() < upgrade.epoch))?;
+        let (state, config) = (chain.get_head_state(), chain.get_config());
+        ignore_unless(!slashing.is_beyond_upgrade(state, config))?;
+        // The sender's branch can have more validators than the head.
+        let signer_count = state.get_validator_count() as u64;
+        ignore_unless(slashing.get_max_index().is_some_and(|index| index < signer_count))?;
         check_limit(self.has_capacity(chain), "pending_slashings")?;
-        reject_unless(slashing.is_valid(chain), "the slashing's evidence is invalid")?;
+        let result = slashing.check_evidence(state, config);
+        reject_unless(result.is_ok(), "the slashing's evidence is invalid")?;
         self.offenders.extend(&offenders);
         self.pending.push(PendingSlashing { slashing, offenders, is_unpublished: is_local });
         Ok(())

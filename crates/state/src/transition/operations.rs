@@ -36,7 +36,7 @@ pub fn check_bid<'a>(
     let key = (state.registry)
         .get_bid_signer(bid.builder_index, state.get_current_proposer().into())
         .ok_or(OperationError::UnknownIndex(bid.builder_index))?;
-    super::check_bid_funds(state, bid)?;
+    super::check_bid_funds(state, bid, &config.schedule)?;
     let verifier = Verifier { config, check: signature_check.into() };
     let (compute_root, signature) = (|| bid.tree_hash_root(), &signed_bid.signature);
     match state.ledger.is_some() && bid.value > 0 {

@@ -7,24 +7,47 @@ use super::operations::{require, require_field};
 use crate::ledger::{Escrow, PendingPayment};
 use crate::{BeaconState, OperationError};
 
-/// Checks that the builder of `bid` can pay it in a block on `state`. Under version 1 it checks only
-/// that the builder is registered.
+/// Checks that the builder of `bid` can pay it in a block on `state`, which need not be advanced to the
+/// bid's slot. Under version 1 it checks only that the builder is registered.
 pub fn check_bid_funds(
     state: &BeaconState,
     bid: &ExecutionPayloadBid,
+    schedule: &Schedule,
 ) -> Result<(), OperationError> {
-    let ExecutionPayloadBid { builder_index, value, .. } = *bid;
+    let ExecutionPayloadBid { builder_index, value, slot, .. } = *bid;
     if builder_index == SELF_BUILD_INDEX {
         return require_field(value == 0 || state.ledger.is_none(), "value");
     }
     let is_registered = state.registry.get_key(Role::Builder, builder_index).is_some();
     require(is_registered, OperationError::UnknownIndex(builder_index))?;
-    let balance = (state.get_max_bid_value(builder_index))
+    let balance = (state.compute_bid_funds(builder_index, slot, schedule))
         .ok_or(OperationError::ExitedBuilder(builder_index))?;
     require(value <= balance, OperationError::InsufficientBalance { value, balance })
 }
 
 impl BeaconState {
+    /// Returns what the builder can certainly bid in `slot` on this state, or `None` if it is absent or has
+    /// exited. Empty slots only raise a balance, but an upgrade can end free bids and allocate funds.
+    pub fn compute_bid_funds(
+        &self,
+        builder_index: u64,
+        slot: Slot,
+        schedule: &Schedule,
+    ) -> Option<Gwei> {
+        let balance = self.get_max_bid_value(builder_index)?;
+        let epochs = self.get_epoch() + 1..=get_epoch(slot);
+        let mut upgrades =
+            schedule.get_upgrades().iter().filter(|it| epochs.contains(&it.epoch)).peekable();
+        if upgrades.peek().is_none() {
+            return Some(balance);
+        }
+        // A pending builder can be registered first, and then takes a share.
+        let builder_count = self.iter_builders().filter(|it| it.exit_epoch.is_none()).count()
+            + self.iter_pending_deposits().filter(|it| it.role == Role::Builder).count();
+        let shares = upgrades.map(|upgrade| upgrade.builder_funds / builder_count as u64);
+        Some(shares.fold(if self.ledger.is_some() { balance } else { 0 }, Gwei::saturating_add))
+    }
+
     /// Returns the position in the escrow of the bid of the block at `slot`, unless it is due.
     fn find_open_payment(&self, slot: Slot) -> Option<usize> {
         self.get_pending_payments().iter().rposition(|it| it.slot == slot && !it.is_due)
