@@ -29,6 +29,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [paid-bids](paid-bids.md): Paid bids
 - [recovery](recovery.md): Restarts by a marker, a fence and a quorum
 - [trust-period](trust-period.md): The trust period
+- [evidence-age](evidence-age.md): Every place that renews trust or readiness, and when each expires
 - [upgrades](upgrades.md): Scheduled upgrades
 - [state-archive](state-archive.md): The state archive
 - [key-hints](key-hints.md): Key hints
@@ -569,3 +570,12 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F749](bugs/F749-connector-repeats-a-request.md): The connector repeated a failing request for ever
 - [F870](bugs/F870-undisputed-false-invalid.md): A lasting false `INVALID` that no builder disputes is finalized (open)
 - [F871](bugs/F871-client-ignores-an-ancestor-head.md): A client that ignores an update to an ancestor cannot build after a reorganization (open)
+- [F701](bugs/F701-isolated-node-never-expires.md): A node that is cut off never expired (fixed)
+- [F702](bugs/F702-churn-upgrade-keeps-trust-period.md): An upgrade of the churn limit did not shorten the trust period (fixed)
+- [F703](bugs/F703-touch-does-not-fence-reports.md): The documented `touch` did not fence the reports (fixed)
+- [F704](bugs/F704-pause-during-start.md): A pause during the start was not detected (fixed)
+- [F705](bugs/F705-slow-disk-reports-old-head.md): A node on a slow disk reported an old head after each fsync (fixed)
+- [F742](bugs/F742-deposited-keys-are-not-own.md): A restored node did not count its deposited keys (fixed)
+- [F748](bugs/F748-corrected-clock-stays-behind.md): A corrected clock was still reported as behind (fixed)
+- [F771](bugs/F771-signs-on-a-slow-clock.md): A node signed while it waited in `clock_behind` (fixed)
+- [F810](bugs/F810-default-payload-limit-in-spec.md): A waiting node named the default payload limit (fixed)

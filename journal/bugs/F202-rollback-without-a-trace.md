@@ -1,6 +1,17 @@
 # F202: a return to an original directory is not detected
 
-Closed for one path and boot by [the marker](../recovery.md), whose name depends only on the path: `return_to_the_original_directory_after_the_use_of_a_copy_is_detected_in_the_same_boot`. After a reboot the fence keeps finality. A copy that runs elsewhere is a limit: `original_whose_copy_has_run_elsewhere_equals_a_long_stop`.
+[The marker](../recovery.md) detects a return at one path in one boot. The check `original_keys_directory_signs_surround_vote` showed the rest on processes: the copy ran on another machine, the original returned while it was cut off, and about 30 of its 77 validators were slashed.
+
+**Cause.** A matching marker of any age lifted the fence.
+
+**Fix.** It [expires](../evidence-age.md#when-a-marker-expires) after four slots, unless other validators confirm it. The node is then fenced as after a reboot.
+
+**Cost.** A node that returns without a third of the stake beside it waits four more slots and is fenced. So is a network that returns from an outage with under two thirds, which then needs `keys accept-copy`.
+
+**What stays open.** A quorum or a running majority can lack the copy's last justification, as in [K1](K1-restored-majority.md). A node with two thirds of the stake is its own quorum, and has to resume after a power loss.
+`touch` closes both: `original_whose_copy_has_run_elsewhere_equals_a_long_stop`.
+
+**Tests.** `cut_off_originals_with_a_majority_are_silent_until_they_have_the_chain_of_their_copies`, `long_stop_in_a_stall_sets_no_fence_beside_running_validators`.
 
 ## Until release 0.5.3
 

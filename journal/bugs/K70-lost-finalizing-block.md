@@ -1,6 +1,12 @@
 # K70: `stale-peers` 23183130 reverts a follower's finality
 
-A limit, which `docs/promises.md` states. `wiped_and_rebooted_node_without_keys_equals_a_new_one` gives the node identical inputs in two runs. Without a reboot, the marker shows the wipe: `copied_or_wiped_follower_awaits_finality_whose_block_is_lost`.
+Fixed. The check `wiped_node_reports_lower_finality` showed it on processes: epoch 0 after epoch 2, as `synced`. Release 0.6.0 called it a limit, because a node without a record equals a new one.
+
+**Fix.** Such a node gets the fence's bound on finality, and no other. That replaces the rule of [F523](F523-new-node-beside-unproven-finality.md), and the simulator no longer excuses its finality.
+
+**Cost.** None while the network finalizes, except that a start in an epoch's last two slots reports from the next epoch. In a stall a new node serves history, and waits in `fence` for `keys accept-copy`.
+
+**Tests.** `copied_or_wiped_follower_awaits_finality_whose_block_is_lost`, `new_node_joins_at_once_while_finality_is_timely_and_in_a_stall_once_it_is_accepted`.
 
 ## Until release 0.5.3
 

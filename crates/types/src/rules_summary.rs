@@ -10,10 +10,15 @@ use tree_hash::TreeHash;
 use crate::constants::{RULES_SUMMARY_FIELD, STATE_FIELD_COUNT};
 use crate::merkle::{MerkleTree, fold_branch};
 use crate::{
-    BeaconBlockHeader, EPOCHS_PER_PERIOD, Epoch, FieldRoots, Root, Rules, Schedule, SyncAggregate,
+    BeaconBlockHeader, EPOCHS_PER_PERIOD, Epoch, FieldRoots, Parameters, Root, Rules, Schedule,
+    SyncAggregate,
 };
 
 const FIELD_DEPTH: usize = STATE_FIELD_COUNT.ilog2() as usize;
+/// The inputs of `Parameters::get_trust_period_epochs`.
+const TRUST_PERIOD_PARAMETERS: [&str; 3] =
+    ["withdrawal_delay_epochs", "churn_limit_quotient", "min_churn_increments"];
+const MIN_WITHDRAWAL_DELAY_EPOCHS: Epoch = 8;
 
 /// All zero in version 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
@@ -55,6 +60,21 @@ impl RulesSummary {
         Self::from_ssz_bytes(&field_root[1..]).expect("any 31 bytes are a summary")
     }
 
+    /// Returns rules before the upgrades of `schedule` whose withdrawal delay is at most the real one, for a state of
+    /// `epoch` with this summary. A summary hides the parameters of a genesis that has not kept the defaults.
+    fn infer_rules(&self, schedule: &Schedule, epoch: Epoch) -> Rules {
+        if self.version == 0 || self.ledger_period > 0 {
+            return Rules::VERSION_1;
+        }
+        let (genesis_time, slot_duration_ms) = (self.genesis_time, self.slot_duration_ms.into());
+        let parameters = Parameters { genesis_time, slot_duration_ms, ..Parameters::DEFAULT };
+        let mut rules = Rules { version: self.version.into(), ..Rules::create_genesis(parameters) };
+        if !self.matches(&schedule.advance_rules(rules, epoch)) {
+            rules.parameters.withdrawal_delay_epochs = MIN_WITHDRAWAL_DELAY_EPOCHS;
+        }
+        rules
+    }
+
     /// Returns whether this is the summary of `rules`, at any stake.
     pub fn matches(&self, rules: &Rules) -> bool {
         self.rules_id == Self::new(rules, 0).rules_id
@@ -66,8 +86,8 @@ impl RulesSummary {
 pub struct TrustedState {
     pub epoch: Epoch,
     pub summary: RulesSummary,
-    /// With `active_increments`, it yields the churn term after a later upgrade. The defaults omit that term.
-    pub rules: Rules,
+    /// With `active_increments`, it yields the period after a later upgrade. A client knows neither.
+    pub rules: Option<Rules>,
     pub active_increments: u64,
 }
 
@@ -86,11 +106,13 @@ impl TrustedState {
         };
         let mut expiry_epoch =
             ledger_epoch.map_or(Epoch::MAX, |it| add_period(it, trust_period_epochs.into()));
-        // A later upgrade can let stake leave, or shorten the delay of stake that has left.
+        // A later upgrade can let stake leave, let it leave faster, or shorten the delay of stake that has left.
         for upgrade in schedule.get_upgrades().iter().filter(|it| it.epoch > self.epoch) {
-            if ledger_epoch.is_none() || upgrade.parameters.contains_key("withdrawal_delay_epochs")
-            {
-                let parameters = schedule.advance_rules(self.rules, upgrade.epoch).parameters;
+            let is_changed = |name: &&str| upgrade.parameters.contains_key(*name);
+            if ledger_epoch.is_none() || TRUST_PERIOD_PARAMETERS.iter().any(is_changed) {
+                let rules =
+                    self.rules.unwrap_or_else(|| self.summary.infer_rules(schedule, self.epoch));
+                let parameters = schedule.advance_rules(rules, upgrade.epoch).parameters;
                 let period = parameters.get_trust_period_epochs(self.active_increments);
                 let end_epoch = add_period(*ledger_epoch.get_or_insert(upgrade.epoch), period);
                 expiry_epoch = expiry_epoch.min(end_epoch.max(upgrade.epoch));
@@ -161,8 +183,8 @@ pub struct SignedRules {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Upgrade;
     use crate::merkle::{merkleize, pack_u64};
-    use crate::{Parameters, Upgrade};
 
     #[test]
     fn version_1_keeps_its_field_root_and_never_expires() {
@@ -191,6 +213,39 @@ mod tests {
         for (epoch, expected) in [(3, 1024), (600, 1024), (1000, 1103), (1024, 1127)] {
             let summary = RulesSummary::new(&schedule.advance_rules(Rules::VERSION_1, epoch), 2048);
             assert_eq!(find_expiry(summary, epoch, &schedule), expected, "epoch {epoch}");
+        }
+    }
+
+    #[test]
+    fn no_parameter_shortens_the_period_of_a_later_state_and_not_that_of_an_earlier_one() {
+        const ACTIVE_INCREMENTS: u64 = 1 << 17;
+        let mut parameters = Parameters::DEFAULT;
+        assert!(
+            parameters.set("withdrawal_delay_epochs", MIN_WITHDRAWAL_DELAY_EPOCHS - 1).is_err()
+        );
+        let changes = Parameters::NAMES.iter().flat_map(|name| [(name, 32), (name, 1 << 20)]);
+        for ((name, value), delay) in changes.flat_map(|it| [8, 100, 2048].map(|delay| (it, delay)))
+        {
+            let parameters = [(name.to_string(), value)].into();
+            let Ok(schedule) = Schedule::new(vec![Upgrade { parameters, ..Upgrade::new(256) }])
+            else {
+                continue;
+            };
+            let parameters = Parameters { withdrawal_delay_epochs: delay, ..Parameters::DEFAULT };
+            let rules = Rules::create_genesis(parameters);
+            let periods = [parameters, schedule.advance_rules(rules, 256).parameters]
+                .map(|it| it.get_trust_period_epochs(ACTIVE_INCREMENTS));
+            let expected = 250 + periods[0].min(periods[1]);
+            let summary = RulesSummary::new(&rules, ACTIVE_INCREMENTS);
+            let client = TrustedState { epoch: 250, summary, ..Default::default() };
+            let node =
+                TrustedState { rules: Some(rules), active_increments: ACTIVE_INCREMENTS, ..client };
+            let [node_expiry, client_expiry] = [node, client]
+                .map(|it| it.check_trust(250, Epoch::MAX, &schedule).unwrap_err().expiry_epoch);
+            assert_eq!(node_expiry, expected, "{name}={value}");
+            assert!(client_expiry <= expected, "{name}={value}, delay {delay}: {client_expiry}");
+            // With the default genesis, a client lacks only the churn term.
+            assert!(delay != 2048 || client_expiry + 204 >= expected, "{name}={value}");
         }
     }
 

@@ -79,8 +79,6 @@ pub async fn get_genesis(State(server): SharedServer) -> Encoded {
 
 pub async fn get_spec(State(server): SharedServer) -> Encoded {
     let config = &server.config;
-    // A node that has not caught up names the upper bound of the payload limit.
-    let rules = find_rules(&server).unwrap_or_default();
     let format_version = |version: [u8; 4]| serde_utils::hex::encode(version);
     let entries = [
         ("CONFIG_NAME", "cassowary".into()),
@@ -94,13 +92,16 @@ pub async fn get_spec(State(server): SharedServer) -> Encoded {
         ("SYNC_COMMITTEE_SIZE", SYNC_COMMITTEE_SIZE.to_string()),
         ("MIN_SYNC_COMMITTEE_PARTICIPANTS", "1".into()),
         ("PTC_SIZE", PTC_SIZE.to_string()),
-        ("MAX_PAYLOAD_SIZE", rules.parameters.max_payload_bytes.to_string()),
         ("GENESIS_FORK_VERSION", format_version(GENESIS_FORK_VERSION)),
         ("ALTAIR_FORK_VERSION", format_version(FORK_VERSION)),
         ("ALTAIR_FORK_EPOCH", "0".into()),
     ];
     let mut spec: BTreeMap<String, String> =
         entries.into_iter().map(|(key, value)| (key.into(), value)).collect();
+    // A node that has not caught up does not know the limit, and clients need the other entries to start.
+    if let Some(rules) = find_rules(&server) {
+        spec.insert("MAX_PAYLOAD_SIZE".into(), rules.parameters.max_payload_bytes.to_string());
+    }
     for (fork_number, name) in (2..).zip(LATER_FORK_NAMES) {
         spec.insert(format!("{name}_FORK_VERSION"), format_version([fork_number, 0, 0, 0]));
         spec.insert(format!("{name}_FORK_EPOCH"), Epoch::MAX.to_string());

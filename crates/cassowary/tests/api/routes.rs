@@ -99,6 +99,8 @@ async fn node_that_has_not_caught_up_serves_history_but_no_head() {
     assert_eq!(status["stored_finalized"], json!(finalized));
     assert_eq!(status["history"]["verified_ranges"], json!([["0", "95"]]));
     assert_eq!(status["signatures_forgeable"], true);
+    let spec = &node.get_json("/eth/v1/config/spec").await["data"];
+    assert_eq!((spec.get("MAX_PAYLOAD_SIZE"), &spec["SLOTS_PER_EPOCH"]), (None, &json!("32")));
 
     let head_root = blocks.last().unwrap().root;
     for path in [

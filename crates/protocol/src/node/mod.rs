@@ -1,5 +1,6 @@
 //! The state machine of a node's live protocol. A driver repeats `Node::run_step`.
 
+mod backlog;
 mod batch;
 mod repair;
 mod rules;
@@ -16,6 +17,7 @@ use cassowary_storage::{ChainStore, KeyStore};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, Refusal, Service, Topic, Verdict};
 use cassowary_types::{Encode, Epoch, NetworkConfig, Slot, Timestamp};
 
+use self::backlog::WriteBacklog;
 use self::batch::VoteJob;
 pub use self::rules::check_finalized_rules;
 use self::rules::{RulesMonitor, discard_blocks_of_other_rules};
@@ -59,12 +61,11 @@ pub struct Node {
     vote_job: VoteJob,
     /// Events of head updates inside `poll`, which the next `update_head` returns.
     events: Vec<ChainEvent>,
-    /// A payload record that waits for its fsync, by number, and since when the node has seen it wait.
-    unsynced_payload: Option<(u64, Timestamp)>,
-    /// Like `unsynced_payload`, for a write of the signing record.
-    unsynced_record: Option<(u64, Timestamp)>,
-    /// The epoch of the store's pending finality, and since when the node has seen it wait.
-    pending_finality: Option<(Epoch, Timestamp)>,
+    unsynced_payloads: WriteBacklog,
+    /// Of the signing record.
+    unsynced_records: WriteBacklog,
+    /// By epoch.
+    pending_finality: WriteBacklog,
     readiness: ReadinessMachine,
     rules: RulesMonitor,
     /// Whether a `Driver` runs the disk jobs. Otherwise each call waits for its own fsyncs.
@@ -114,9 +115,9 @@ impl Node {
             vote_queue: VoteQueue::default(),
             vote_job: VoteJob::default(),
             events: Vec::new(),
-            unsynced_payload: None,
-            unsynced_record: None,
-            pending_finality: None,
+            unsynced_payloads: WriteBacklog::default(),
+            unsynced_records: WriteBacklog::default(),
+            pending_finality: WriteBacklog::default(),
             has_driver: false,
             precomputed_slot: 0,
             last_poll_time: now,
@@ -145,6 +146,17 @@ impl Node {
     /// Returns whether the node is current, or why it waits, as of the last `update_head`.
     pub fn get_readiness(&self) -> Readiness {
         self.rules.limit_readiness(self.get_chain(), &self.readiness)
+    }
+
+    /// Returns the last epoch from which, while finality stalled, over half of the stake has voted on the node's
+    /// chain. It is `StartOptions::trusted_epoch` of a later start.
+    pub fn get_voted_epoch(&self) -> Option<Epoch> {
+        self.rules.get_voted_epoch()
+    }
+
+    /// Returns whether the chain's finalized checkpoint is known to be no lower than any that the node has reported.
+    pub fn may_name_finality(&self) -> bool {
+        self.readiness.may_name_finality(self.get_chain())
     }
 
     /// Returns how many of the node's validators are not signing, and why.
@@ -204,7 +216,7 @@ impl Node {
     /// Like `get_snapshot_lifetime`, for `get_signing_status` and a write of the signing record. While only the
     /// data disk stalls, validators sign until they need a source that is not durable.
     pub fn get_signing_lifetime(&self) -> Duration {
-        let lifetime = self.get_remaining_lifetime(self.unsynced_record);
+        let lifetime = self.get_remaining_lifetime(self.unsynced_records.get_oldest_time());
         match self.duties.may_write_record(self.get_chain(), self.last_call_time) {
             true => lifetime,
             false => lifetime.min(self.get_snapshot_lifetime()),
@@ -216,13 +228,13 @@ impl Node {
     /// beyond `FINALITY_WRITE_SLOTS`.
     pub fn get_snapshot_lifetime(&self) -> Duration {
         let limit_duration = self.config.get_slot_duration() * FINALITY_WRITE_SLOTS;
-        let finality = self.pending_finality.map(|(epoch, time)| (epoch, time + limit_duration));
-        self.get_remaining_lifetime(self.unsynced_payload)
+        let finality = self.pending_finality.get_oldest_time().map(|time| time + limit_duration);
+        self.get_remaining_lifetime(self.unsynced_payloads.get_oldest_time())
             .min(self.get_remaining_lifetime(finality))
     }
 
-    fn get_remaining_lifetime(&self, unsynced_write: Option<(u64, Timestamp)>) -> Duration {
-        let outdated_time = unsynced_write.map_or(self.last_call_time, |(_, time)| time);
+    fn get_remaining_lifetime(&self, outdated_time: Option<Timestamp>) -> Duration {
+        let outdated_time = outdated_time.unwrap_or(self.last_call_time);
         self.get_max_call_gap().saturating_sub(self.last_call_time.saturating_sub(outdated_time))
     }
 
@@ -355,22 +367,17 @@ impl Node {
         if let Some((checkpoint, true)) = self.get_chain().get_store().get_pending_finality() {
             self.readiness.record.begin_finality_floor(checkpoint);
         }
-        let chain = &self.importer.chain;
-        self.unsynced_payload =
-            [self.unsynced_payload, Some((chain.get_last_payload_number(), self.last_call_time))]
-                .into_iter()
-                .flatten()
-                .find(|(number, _)| *number > chain.get_store().get_durable_payload_number());
-        self.pending_finality = chain.get_store().get_pending_finality().map(|(checkpoint, _)| {
-            let previous = self.pending_finality.filter(|(epoch, _)| *epoch == checkpoint.epoch);
-            previous.unwrap_or((checkpoint.epoch, self.last_call_time))
-        });
-        let keys = self.duties.get_keys();
-        self.unsynced_record =
-            [self.unsynced_record, Some((keys.get_covering_write_number(), self.last_call_time))]
-                .into_iter()
-                .flatten()
-                .find(|(number, _)| *number > keys.get_durable_write_number());
+        let (chain, keys, now) =
+            (&self.importer.chain, self.duties.get_keys(), self.last_call_time);
+        let store = chain.get_store();
+        let last_number = chain.get_last_payload_number();
+        self.unsynced_payloads.update_numbers(store.get_durable_payload_number(), last_number, now);
+        // Fork choice can have finalized further epochs behind the one that the store writes.
+        let last_epoch =
+            store.get_pending_finality().map_or(0, |_| chain.get_pending_finalized().epoch);
+        self.pending_finality.update_numbers(chain.get_finalized().epoch, last_epoch, now);
+        let last_number = keys.get_covering_write_number();
+        self.unsynced_records.update_numbers(keys.get_durable_write_number(), last_number, now);
         Ok(())
     }
 
@@ -386,9 +393,6 @@ impl Node {
             self.duties.get_keys(),
             &mut self.sync,
         )?;
-        if answer.is_some() {
-            self.rules.record_current(&self.importer.chain);
-        }
         let answer = answer.filter(|_| {
             !self.rules.is_expired() && !self.readiness.awaits_majority(self.get_chain())
         });
@@ -472,6 +476,7 @@ impl Node {
             let keys = self.duties.get_keys();
             self.readiness.measure_participation(&mut self.importer, keys, &self.sync);
             let Importer { chain, pools, .. } = &mut self.importer;
+            self.rules.renew_trust(chain, pools, next_slot - 1);
             pools.compact_old_slots(self.config.signature_scheme);
             pools.operations.refresh(chain, &mut Context { now, commands: &mut self.commands })?;
             self.subscriptions.update_topics(

@@ -9,19 +9,26 @@ use cassowary_types::{
     get_start_slot, iter_set_bits,
 };
 
-use crate::readiness::ReadinessMachine;
+use crate::readiness::{ReadinessMachine, RecentMajority};
+use crate::votes::Pools;
 use crate::{Chain, ProtocolError, Readiness, WaitReason};
 
 /// Each costs about 2 ms under BLS, and any node can send one.
 const MAX_SIGNATURE_CHECKS_PER_SLOT: usize = 4;
+/// With younger finality, the finalized checkpoint itself is the majority's recent signature.
+const MAX_TIMELY_FINALITY_EPOCHS: Epoch = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct RulesMonitor {
     /// The last result of `advance_epoch`.
     epoch: Option<Epoch>,
-    /// The last epoch in which the node was current, or which it trusts for another reason.
+    /// The epoch that the node trusts since its start.
     trusted_epoch: Epoch,
-    /// Set if the node has not been current for the trust period before `epoch`.
+    /// Set while finality is late.
+    voters: Option<RecentMajority>,
+    /// The epoch of the last `RecentMajority::get_signed_slot` of `voters`.
+    voted_epoch: Option<Epoch>,
+    /// Set if no majority has voted for the trust period before `epoch`.
     expiry: Option<TrustExpired>,
     /// The period of the `SignedRules` that this node offers.
     signed_period: Period,
@@ -52,6 +59,7 @@ impl RulesMonitor {
     fn check_trust(&self, chain: &Chain, epoch: Epoch) -> Result<(), TrustExpired> {
         let anchor = chain.get_finalized_anchor();
         let trusted_epoch = self.trusted_epoch.max(anchor.checkpoint.epoch);
+        let trusted_epoch = trusted_epoch.max(self.voted_epoch.unwrap_or(0));
         anchor.state.get_trusted_state().check_trust(
             trusted_epoch,
             epoch,
@@ -87,10 +95,23 @@ impl RulesMonitor {
         }
     }
 
-    /// Renews the trust of a node that has caught up, unless it must wait.
-    pub fn record_current(&mut self, chain: &Chain) {
-        let current_epoch = self.epoch.filter(|_| self.is_trusted(chain));
-        self.trusted_epoch = self.trusted_epoch.max(current_epoch.unwrap_or(0));
+    /// Counts the recent committee votes, whether or not the node reports. Call it once in each slot.
+    ///
+    /// Presence does not count. It is not slashable, so validators that are withdrawing could sign it at no risk.
+    pub fn renew_trust(&mut self, chain: &mut Chain, pools: &Pools, clock_slot: Slot) {
+        let is_timely =
+            get_epoch(clock_slot) <= chain.get_finalized().epoch + MAX_TIMELY_FINALITY_EPOCHS;
+        if is_timely || self.is_expired() {
+            self.voters = None;
+            return;
+        }
+        let voters = self.voters.get_or_insert_with(|| RecentMajority::new(clock_slot));
+        voters.count_votes(chain, pools, &[], clock_slot);
+        self.voted_epoch = self.voted_epoch.max(voters.get_signed_slot().map(get_epoch));
+    }
+
+    pub fn get_voted_epoch(&self) -> Option<Epoch> {
+        self.voted_epoch
     }
 
     /// Returns whether the node may report, as far as its rules and its trust period go.

@@ -29,24 +29,29 @@ pub struct Answered {
 }
 
 impl ReadinessMachine {
-    /// Records the fence of the node's reports unless both directories are current, after a wait since `start_slot`.
+    /// Records the fence of the node's reports unless both records are current, after a wait since `start_slot`.
+    /// With `is_marker_void`, matching markers do not show that.
     pub(super) fn record_answer(
         &mut self,
         chain: &Chain,
+        keys: &SlashingProtection,
         (start_slot, last_lost_slot): (Slot, Slot),
-        has_lost_data: bool,
+        is_marker_void: bool,
     ) -> Result<Answered, StorageError> {
         let (config, head) = (chain.get_config(), chain.get_head());
         let last_lost_slot = Some(last_lost_slot).filter(|_| !self.is_launch || start_slot > 0);
         let last_current = self.record.get_last_current();
         let needs_fence =
-            has_lost_data || last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
+            is_marker_void || last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
         let last_current = last_current.filter(|_| self.record.is_current() && !needs_fence);
         let has_reported = self.record.get_finality_floor().is_some();
-        if !self.record.is_current() || needs_fence {
-            let slot = last_lost_slot.filter(|_| !self.is_new_node).unwrap_or(0);
+        // Both records are in one directory, so a sign of a copy on either holds for the reports.
+        if !self.record.is_current() || !(keys.is_empty() || keys.is_current()) || needs_fence {
+            let slot = last_lost_slot.unwrap_or(0);
+            // A wiped node looks new, and can have reported any finality that the time allows.
+            let head_slot = if self.is_new_node { 0 } else { slot };
             let finalized_epoch = get_max_finalized_epoch(slot);
-            self.record.commit_fence(ReportFence { head_slot: slot, finalized_epoch })?;
+            self.record.commit_fence(ReportFence { head_slot, finalized_epoch })?;
         }
         // A head is reported before its block is durable, and the votes that make it full are not stored at all.
         let may_lack_votes = (head.slot, head.payload_status) == (start_slot, PayloadStatus::Empty)
@@ -102,7 +107,7 @@ impl ReadinessMachine {
             let majority = phase.majority.get_or_insert_with(|| RecentMajority::new(clock_slot));
             majority.count_presence(chain, &presence);
             if is_new_slot {
-                majority.count_votes(chain, pools, keys, clock_slot);
+                majority.count_votes(chain, pools, keys.get_keys(), clock_slot);
             }
         } else {
             phase.majority = None;
@@ -122,11 +127,10 @@ impl ReadinessMachine {
             .awaited_head_slot
             .and_then(|it| find_report_reason(chain, &self.record, keys, it));
         phase.awaited_head_slot.take_if(|_| reason.is_none());
-        let lag_reason = self.clock_drift.is_behind(clock_slot).then_some(WaitReason::EarlyBlocks);
         let majority_slots = (self.clock_drift.signed_slot, self.clock_drift.voted_slot);
         let gap_slot = sync.find_unreachable_slot(chain, majority_slots, clock_slot);
         let gap_reason = gap_slot.map(|slot| WaitReason::MissingBlocks { slot });
-        match (reason.or(lag_reason).or(gap_reason), self.readiness) {
+        match (reason.or(gap_reason), self.readiness) {
             (Some(reason), Readiness::Waiting { stake, .. }) => {
                 self.set_readiness(Readiness::Waiting { reason, stake });
             }
@@ -144,6 +148,20 @@ impl ReadinessMachine {
             self.update_marker(chain, permit, is_new_slot)?;
         }
         Ok(Some((permit, evidence)))
+    }
+
+    /// Returns whether the chain's finalized checkpoint is at least the floor and the fence. Before its answer, only a
+    /// node without a record knows that fence, since it relies on its clock alone.
+    pub fn may_name_finality(&self, chain: &Chain) -> bool {
+        let min_epoch = match &self.phase {
+            Phase::Answered(_) => self.record.get_fence().finalized_epoch,
+            Phase::Waiting(wait) if self.is_new_node => {
+                get_max_finalized_epoch(wait.get_slots(false).1)
+            }
+            Phase::Waiting(_) => return false,
+        };
+        let floor = self.record.get_finality_floor().unwrap_or_default();
+        self.may_report() || chain.get_finalized().epoch >= min_epoch.max(floor.epoch)
     }
 
     /// Writes the clocks to the marker once in a slot, and each head before it is reported.

@@ -13,6 +13,8 @@ const LEAD_PROOF_SLOTS: Slot = 4;
 pub struct ClockDrift {
     /// The clock's slot at the last `BlockTiming::Early`.
     early_block_slot: Option<Slot>,
+    /// A block that arrived before this slot was timed by a clock that has since been set forward.
+    first_arrival_slot: Slot,
     timely_block_slot: Option<Slot>,
     /// The highest `FutureChain::signed_slot`.
     pub signed_slot: Option<Slot>,
@@ -27,7 +29,11 @@ impl ClockDrift {
     pub fn record_block(&mut self, blocks: FutureChain, clock_slot: Slot) {
         self.signed_slot = self.signed_slot.max(blocks.signed_slot);
         match blocks.timing {
-            Some(BlockTiming::Early) => self.early_block_slot = Some(clock_slot),
+            Some(BlockTiming::Early { arrival_slot })
+                if arrival_slot >= self.first_arrival_slot =>
+            {
+                self.early_block_slot = Some(clock_slot);
+            }
             // A proposer with the same lag also looks timely, but no majority signs its late block.
             Some(BlockTiming::Timely { slot, signed_slot }) => {
                 if signed_slot.is_some() && signed_slot == self.timely_block_slot {
@@ -35,8 +41,18 @@ impl ClockDrift {
                 }
                 self.timely_block_slot = Some(slot);
             }
-            None => {}
+            _ => {}
         }
+    }
+
+    /// Call it when the clock has been set forward to `clock_slot`. A remaining lag is proven by the next block.
+    pub fn discard_lag_proof(&mut self, clock_slot: Slot) {
+        (self.early_block_slot, self.first_arrival_slot) = (None, clock_slot);
+    }
+
+    /// Call it when the clock has been set back to `clock_slot`.
+    pub fn record_earlier_clock(&mut self, clock_slot: Slot) {
+        self.first_arrival_slot = self.first_arrival_slot.min(clock_slot);
     }
 
     /// Returns whether the node holds back blocks for so long that it never has the others' head.

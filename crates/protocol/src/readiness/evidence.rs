@@ -168,6 +168,17 @@ impl Evidence {
         self.stake
     }
 
+    /// Like `get_signer_share`, for all validators but those of `keys`.
+    pub fn compute_foreign_share(&self, chain: &Chain, keys: &[ValidatorKey]) -> StakeShare {
+        let indices = || keys.iter().map(|key| key.index as usize);
+        let own_seen = sum_stake(chain, indices().filter(|index| self.signers.contains(*index)));
+        let own_total = sum_stake(chain, indices());
+        StakeShare {
+            seen: self.stake.seen.saturating_sub(own_seen),
+            total: self.stake.total.saturating_sub(own_total),
+        }
+    }
+
     /// Estimates the stake that is voting, from the counted slots if they span an epoch.
     pub fn estimate_voting_share(&self) -> StakeShare {
         let voter_stake: Gwei = self.slots.values().map(|tally| tally.voter_stake).sum();

@@ -5,7 +5,6 @@ use std::cell::Cell;
 use cassowary_storage::SlashingProtection;
 use cassowary_types::{Epoch, PositionSet, Root, Slot, get_epoch};
 
-use super::StakeShare;
 use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::limits::get_first_recent_slot;
 use crate::chain::Chain;
@@ -103,9 +102,7 @@ impl Quorum {
 
     /// Returns the highest source that the signers name, once they have two thirds of the stake.
     pub fn find_source_epoch(&self) -> Option<Epoch> {
-        let StakeShare { seen, total } = self.evidence.get_signer_share();
-        let is_quorum = total > 0 && 3 * u128::from(seen) >= 2 * u128::from(total);
-        is_quorum.then(|| self.source_epoch.get())
+        self.evidence.get_signer_share().is_quorum().then(|| self.source_epoch.get())
     }
 }
 

@@ -12,8 +12,8 @@ use crate::chain::Chain;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BlockTiming {
-    /// It arrived before the clock reached its parent's slot, and a majority had signed that parent.
-    Early,
+    /// It arrived in the clock's `arrival_slot`, before its parent's slot, and a majority had signed that parent.
+    Early { arrival_slot: Slot },
     /// It arrived in its own `slot`. `signed_slot` is that of its parent, if a majority has signed that.
     Timely { slot: Slot, signed_slot: Option<Slot> },
 }
@@ -39,8 +39,9 @@ impl FutureChain {
         self.has_early_block |= last_slot > chain.get_config().get_slot_at(now);
         if let Some((slot, _)) = find_majority_block(chain, blocks) {
             self.proven_slot = self.proven_slot.max(slot);
-            if slot > chain.get_config().get_slot_at(now) {
-                self.timing = Some(BlockTiming::Early);
+            let arrival_slot = chain.get_config().get_slot_at(now);
+            if slot > arrival_slot {
+                self.timing = Some(BlockTiming::Early { arrival_slot });
             }
         }
     }
@@ -56,7 +57,7 @@ impl FutureChain {
         if block.message.slot == arrival_slot {
             self.timing = Some(BlockTiming::Timely { slot: arrival_slot, signed_slot });
         } else if signed_slot > Some(arrival_slot) {
-            self.timing = Some(BlockTiming::Early);
+            self.timing = Some(BlockTiming::Early { arrival_slot });
         }
     }
 }

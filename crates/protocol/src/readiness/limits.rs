@@ -15,6 +15,8 @@ pub const MAX_CLOCK_LEAD_SLOTS: Slot = 2;
 pub const MAX_CLAIM_DELAY_SLOTS: Slot = 1;
 /// A data directory that lacks more of the last reported chain was restored or lost.
 pub const MAX_UNSYNCED_SLOTS: Slot = 8;
+/// A chain with over half of the stake lacks a block for longer than this in under one of 500 cases.
+pub const MAX_BLOCK_GAP_SLOTS: Slot = 8;
 /// The slots in which a quarter of the stake must have signed for a node not to be isolated.
 pub const ISOLATION_SLOTS: Slot = SLOTS_PER_EPOCH;
 

@@ -1,7 +1,7 @@
-//! Shows that over half of the stake is still on the node's chain, although a sync committee has signed other rules.
-//! Presence shows it without a vote, and a minority's votes would let the leak finalize its branch.
+//! Shows that over half of the stake is still on the node's chain. That renews the trust period, and lets the node sign
+//! although a sync committee has signed other rules: a minority's votes would let the leak finalize its branch.
 
-use cassowary_storage::SlashingProtection;
+use cassowary_storage::ValidatorKey;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{PositionSet, Slot};
 
@@ -19,16 +19,22 @@ const LIFETIME_SLOTS: Slot = 4 * SLOTS_PER_EPOCH;
 pub struct RecentMajority {
     start_slot: Slot,
     evidence: Evidence,
-    expiry_slot: Slot,
+    /// The `start_slot` of the last successful count.
+    signed_slot: Option<Slot>,
 }
 
 impl RecentMajority {
     pub fn new(start_slot: Slot) -> Self {
-        Self { start_slot, evidence: Evidence::default(), expiry_slot: 0 }
+        Self { start_slot, evidence: Evidence::default(), signed_slot: None }
     }
 
     pub fn is_valid(&self, clock_slot: Slot) -> bool {
-        clock_slot < self.expiry_slot
+        self.signed_slot.is_some_and(|slot| clock_slot < slot + LIFETIME_SLOTS)
+    }
+
+    /// Returns the last slot in or after which every member of a majority has signed.
+    pub fn get_signed_slot(&self) -> Option<Slot> {
+        self.signed_slot
     }
 
     pub fn count_presence(&mut self, chain: &Chain, presence: &[(PresenceData, PositionSet)]) {
@@ -44,17 +50,19 @@ impl RecentMajority {
         &mut self,
         chain: &mut Chain,
         pools: &Pools,
-        keys: &SlashingProtection,
+        keys: &[ValidatorKey],
         clock_slot: Slot,
     ) {
-        self.evidence.add_keys(chain, keys.get_keys());
+        // A fast clock has been corrected.
+        self.start_slot = self.start_slot.min(clock_slot);
+        self.evidence.add_keys(chain, keys);
         let slots = get_first_recent_slot(chain.get_config(), clock_slot)..=clock_slot;
         let is_counted =
             |chain: &Chain, slot, root| is_evidence(chain, self.start_slot, slot, root);
         self.evidence.count_votes(chain, pools, slots, VoteUse::SamplesAndSigners, is_counted);
         let StakeShare { seen, total } = self.evidence.get_signer_share();
         if seen > total / 2 {
-            *self = Self { expiry_slot: self.start_slot + LIFETIME_SLOTS, ..Self::new(clock_slot) };
+            *self = Self { signed_slot: Some(self.start_slot), ..Self::new(clock_slot) };
         }
     }
 }

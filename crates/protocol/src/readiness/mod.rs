@@ -20,7 +20,7 @@ mod wait;
 use std::time::Duration;
 
 use cassowary_storage::{KeyStore, NodeRecord, SlashingProtection, StorageError};
-use cassowary_types::{Root, Slot, Timestamp, get_start_slot};
+use cassowary_types::{NetworkConfig, Root, Slot, Timestamp, get_start_slot};
 
 use self::answered::Answered;
 use self::challenge::ChallengeRelay;
@@ -29,7 +29,7 @@ pub(crate) use self::fence::{awaits_quorum, get_head_justified_epoch, get_source
 use self::future_chain::find_stored_majority_slot;
 pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
-use self::majority::RecentMajority;
+pub(crate) use self::majority::RecentMajority;
 pub use self::report::{Readiness, StakeShare, WaitReason};
 pub(crate) use self::restart::Clocks;
 use self::wait::{Wait, WaitInputs};
@@ -72,7 +72,7 @@ pub(crate) struct ReadinessMachine {
     /// Whether a sync committee has signed other rules, so that the node signs only beside a majority.
     pub has_other_rules: bool,
     is_evidence_waived: bool,
-    /// Until the first answer: whether the node has promised nothing. See `KeyStore::is_new`.
+    /// Until the first answer: whether the node has no key and no record. See `KeyStore::is_new`.
     is_new_node: bool,
     /// Until the wait begins again: whether the process started before genesis, and nothing shows a later time.
     is_launch: bool,
@@ -99,6 +99,16 @@ fn find_recorded_slot(chain: &Chain, record: &NodeRecord, keys: &SlashingProtect
     ];
     let justified_slot = get_start_slot(chain.get_snapshot().justified.epoch);
     slots.into_iter().flatten().fold(justified_slot, Slot::max)
+}
+
+/// Returns the gap from `previous_time` to `now`, if the process was paused or its clock was set forward in it.
+fn find_pause(
+    config: &NetworkConfig,
+    previous_time: Timestamp,
+    now: Timestamp,
+) -> Option<Duration> {
+    let gap = now.saturating_sub(previous_time.max(config.get_slot_start(0)));
+    (gap > get_max_call_gap(config)).then_some(gap)
 }
 
 /// Returns the wait of a node that starts at `clocks`.
@@ -133,7 +143,10 @@ impl ReadinessMachine {
         let is_new_node = store.is_new() && !options.has_signer;
         let KeyStore { node: record, validators: keys, .. } = store;
         let clocks = Clocks { system_time: now, boot_time: record.read_boot_time() };
-        let start = clocks.subtract(options.uptime);
+        // A start that has lasted longer than a pause proves as little as the time before a pause.
+        let start = Some(clocks.subtract(options.uptime))
+            .filter(|start| find_pause(chain.get_config(), start.system_time, now).is_none())
+            .unwrap_or(clocks);
         let proven_slot = find_recorded_slot(chain, &record, &keys);
         let is_launch = start.system_time < chain.get_config().get_slot_start(0)
             && proven_slot == 0
@@ -213,11 +226,11 @@ impl ReadinessMachine {
 
     /// Takes the time of a call, and returns whether the clock has jumped or the process was paused.
     pub fn set_time(&mut self, chain: &Chain, keys: &SlashingProtection, now: Timestamp) -> bool {
-        let (config, previous_time) = (chain.get_config(), self.clocks.system_time);
+        let (config, previous) = (chain.get_config(), self.clocks);
         self.clocks = Clocks { system_time: now, boot_time: self.record.read_boot_time() };
-        let gap = now.saturating_sub(previous_time.max(config.get_slot_start(0)));
-        let has_paused = gap > get_max_call_gap(config);
-        if has_paused {
+        let gap = find_pause(config, previous.system_time, now);
+        let has_paused = gap.is_some();
+        if let Some(gap) = gap {
             tracing::warn!(?gap, "the process stalled or the clock jumped; waiting for evidence");
             metrics::counter!("cassowary_node_pauses_total").increment(1);
         }
@@ -229,7 +242,13 @@ impl ReadinessMachine {
         if has_paused || is_corrected {
             self.restart_wait(chain, keys);
         }
-        has_paused || now < previous_time
+        let is_set_back = now < previous.system_time;
+        if has_paused || self.clocks.is_set_forward(config, previous) {
+            self.clock_drift.discard_lag_proof(config.get_slot_at(now));
+        } else if is_set_back {
+            self.clock_drift.record_earlier_clock(config.get_slot_at(now));
+        }
+        has_paused || is_set_back
     }
 
     /// Applies what has been imported. Once the node has its answer, the finality floor is an ancestor of the
@@ -253,6 +272,10 @@ impl ReadinessMachine {
             && if self.has_answer() { is_before_genesis } else { self.is_launch };
         if (is_clock_behind && is_wait_outdated) || is_past_launch {
             self.restart_wait(chain, keys);
+        } else if self.clock_drift.is_behind(clock_slot) && self.has_answer() {
+            let clock_drift = std::mem::take(&mut self.clock_drift);
+            self.restart_wait(chain, keys);
+            self.clock_drift = clock_drift;
         }
         self.add_subjects(importer)?;
         if let Phase::Waiting(wait) = &mut self.phase {
@@ -274,6 +297,10 @@ impl ReadinessMachine {
             let has_lag_proof = self.clock_drift.has_new_lag_proof(clock_slot);
             if is_clock_behind || (reason == Some(WaitReason::Evidence) && has_lag_proof) {
                 reason = Some(WaitReason::ClockBehind { slot: self.proven_slot });
+            } else if self.clock_drift.is_behind(clock_slot)
+                && reason.is_none_or(|it| it == WaitReason::PeerSearch)
+            {
+                reason = Some(WaitReason::EarlyBlocks);
             }
             let stake = wait.get_stake();
             if let Some(reason) = reason {
@@ -282,9 +309,10 @@ impl ReadinessMachine {
                 self.set_readiness(Readiness::Waiting { reason, stake });
                 return Ok(None);
             }
-            let (slots, has_lost_data) =
-                (wait.get_slots(self.is_launch), wait.has_lost_data(chain));
-            self.phase = Phase::Answered(self.record_answer(chain, slots, has_lost_data)?.into());
+            let slots = wait.get_slots(self.is_launch);
+            let is_marker_void = wait.has_lost_data(chain) || wait.is_marker_expired();
+            let answered = self.record_answer(chain, keys, slots, is_marker_void)?;
+            self.phase = Phase::Answered(answered.into());
             if let Readiness::Waiting { stake: shown_stake, .. } = &mut self.readiness {
                 *shown_stake = stake;
             }

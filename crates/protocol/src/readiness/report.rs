@@ -17,6 +17,11 @@ impl StakeShare {
     pub fn get_fraction(self) -> f64 {
         self.seen as f64 / self.total.max(1) as f64
     }
+
+    /// Returns whether `seen` is at least two thirds of `total`.
+    pub(super) fn is_quorum(self) -> bool {
+        self.total > 0 && 3 * u128::from(self.seen) >= 2 * u128::from(self.total)
+    }
 }
 
 impl fmt::Display for StakeShare {
@@ -33,7 +38,7 @@ pub enum WaitReason {
     /// A majority of the node's sync committee has signed a block of `slot` with other rules. With
     /// `may_sign`, over half of the stake has since signed the node's own chain, which needs its votes.
     OtherRules { slot: Slot, may_sign: bool },
-    /// The node has not been current for the trust period, and imports nothing.
+    /// No majority has voted on the node's chain for the trust period, so the node imports nothing.
     TrustExpired { expiry_epoch: Epoch },
     /// The node's own records, or a chain with majority votes, reach `slot`.
     ClockBehind { slot: Slot },
@@ -54,7 +59,7 @@ pub enum WaitReason {
     Fence { epoch: Epoch, head_slot: Slot },
     /// Like `NewBlock`, while validators of the node wait for a chain that justifies `epoch`.
     KeyFence { epoch: Epoch, head_slot: Slot },
-    /// Blocks arrive over a slot before the clock allows their import. The validators sign, late.
+    /// Blocks arrive over a slot before the clock allows their import.
     EarlyBlocks,
     /// A majority has signed a block of `slot` whose ancestors no peer delivers. The validators sign.
     MissingBlocks { slot: Slot },
@@ -69,7 +74,6 @@ impl WaitReason {
                 | Self::Fence { .. }
                 | Self::KeyFence { .. }
                 | Self::UnprovenFloor(_)
-                | Self::EarlyBlocks
                 | Self::MissingBlocks { .. }
                 | Self::OtherRules { may_sign: true, .. }
         )
@@ -129,8 +133,8 @@ impl fmt::Display for WaitReason {
             Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
             Self::Fence { epoch, head_slot } => write!(
                 formatter,
-                "after a reboot or a restore, waiting for epoch {epoch} to be finalized, which this node \
-                 can have reported before; the chain ends at slot {head_slot}; {FENCE_HINT}"
+                "waiting for epoch {epoch} to be finalized, which this node can have reported before a \
+                 reboot, a restore, a wipe or a move; the chain ends at slot {head_slot}; {FENCE_HINT}"
             ),
             Self::KeyFence { epoch, head_slot } => write!(
                 formatter,

@@ -46,6 +46,18 @@ impl Clocks {
         self.system_time > self.extrapolate_time(last) + get_max_call_gap(config)
     }
 
+    /// Returns whether the system clock has gained over half a slot on the boot clock since `previous`.
+    pub fn is_set_forward(self, config: &NetworkConfig, previous: Self) -> bool {
+        let elapsed = self.boot_time.saturating_sub(previous.boot_time);
+        self.system_time > previous.system_time + elapsed + config.get_slot_duration() / 2
+    }
+
+    /// Returns whether either clock puts `last` before the recent slots.
+    pub fn has_outlived(self, config: &NetworkConfig, last: LastCurrent) -> bool {
+        let slot = config.get_slot_at(self.system_time).max(self.extrapolate_slot(config, last));
+        slot >= last.slot + get_recent_slot_count(config)
+    }
+
     /// Returns whether the system clock has lost over half a slot to the boot clock since `last`.
     pub fn has_fallen_behind(self, config: &NetworkConfig, last: LastCurrent) -> bool {
         self.system_time + config.get_slot_duration() / 2 < self.extrapolate_time(last)
@@ -60,7 +72,7 @@ impl Clocks {
     pub fn find_quick_start_slot(self, config: &NetworkConfig, last: LastCurrent) -> Option<Slot> {
         let clock_slot = config.get_slot_at(self.system_time);
         let slot = clock_slot.max(self.extrapolate_slot(config, last));
-        let is_recent = last.slot <= clock_slot && slot - last.slot < get_recent_slot_count(config);
+        let is_recent = last.slot <= clock_slot && !self.has_outlived(config, last);
         (is_recent && !self.has_jumped(config, last)).then_some(slot)
     }
 }

@@ -46,7 +46,7 @@ pub struct WaitInputs<'a> {
 /// What shows that a signature is from after the start.
 #[derive(Debug)]
 enum Freshness {
-    /// Its slot alone. The node has promised nothing, or its marker is recent and so vouches for the clock.
+    /// Its slot alone. The node has no record, or its marker is recent and so vouches for the clock.
     Slot,
     Nonce(Challenge),
     /// Under chain version 1, whose peers can run release 0.5.3. It fails if a peer replays old gossip.
@@ -74,7 +74,13 @@ pub struct Wait {
     is_quick: bool,
     /// Whether `is_data_old` held at the start.
     was_data_old: bool,
-    has_own_keys: bool,
+    /// Whether `last_current` is so old that a copy of the directories can have run elsewhere since, and no other
+    /// validators have shown what that copy can have seen.
+    is_marker_expired: bool,
+    /// Since when the answer has lacked only those validators.
+    majority_time: Option<Timestamp>,
+    /// The number of own keys in `evidence`. A deposit's key gets its index once the chain lists it.
+    own_key_count: Option<usize>,
     evidence: Evidence,
     /// The highest results of `measure_progress`.
     progress: [Slot; 2],
@@ -104,7 +110,10 @@ impl Wait {
             last_current,
             is_quick,
             was_data_old: last_current.is_some_and(|last| is_data_old(chain, last)),
-            has_own_keys: false,
+            is_marker_expired: last_current
+                .is_some_and(|last| start_clocks.has_outlived(chain.get_config(), last)),
+            majority_time: None,
+            own_key_count: None,
             evidence: Evidence::default(),
             progress: measure_progress(chain, start_slot),
             progress_time: start_clocks.system_time,
@@ -129,6 +138,37 @@ impl Wait {
     /// Returns whether the node has started without its last reported chain, and has not got it back.
     pub fn has_lost_data(&self, chain: &Chain) -> bool {
         self.was_data_old && self.last_current.is_some_and(|last| is_data_old(chain, last))
+    }
+
+    pub fn is_marker_expired(&self) -> bool {
+        self.is_marker_expired
+    }
+
+    /// Returns whether the signers stand for a network that would hold the chain of a copy of this node. The node's own
+    /// keys cannot show that. Other returning nodes cannot either, unless they are a quorum.
+    fn confirms_marker(&self, chain: &Chain, keys: &SlashingProtection) -> bool {
+        let stake = self.get_stake();
+        let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
+        let is_chain_running = self.last_current.is_some_and(|last| {
+            let head_slot = chain.get_head().slot;
+            head_slot > last.slot && head_slot + MAX_BLOCK_GAP_SLOTS >= self.start_slot
+        });
+        foreign.total == 0
+            || (foreign.seen > (stake.total / 3).min(foreign.total / 2)
+                && (is_chain_running || stake.is_quorum()))
+    }
+
+    /// Returns whether a node with a majority's signatures still waits for those that confirm its expired marker.
+    fn awaits_confirmation(&mut self, chain: &Chain, inputs: &WaitInputs) -> bool {
+        if !self.is_marker_expired || self.confirms_marker(chain, inputs.keys) {
+            self.is_marker_expired = false;
+            return false;
+        }
+        let (config, now) = (chain.get_config(), inputs.clocks.system_time);
+        let majority_time = self.majority_time.map_or(now, |time| time.min(now));
+        self.majority_time = Some(majority_time);
+        let timeout = config.get_slot_duration() * get_recent_slot_count(config) as u32;
+        now < majority_time.max(self.progress_time) + timeout
     }
 
     pub fn get_stake(&self) -> StakeShare {
@@ -166,7 +206,7 @@ impl Wait {
                 let start_time = self.start_clocks.boot_time;
                 self.freshness =
                     Freshness::Nonce(Challenge::new(start_time, config.get_slot_duration()));
-                (self.evidence, self.has_own_keys, self.evidence_time) = Default::default();
+                (self.evidence, self.own_key_count, self.evidence_time) = Default::default();
             }
             (Freshness::Slot, false) => {
                 let are_keys_current = inputs.keys.is_empty() || inputs.keys.is_current();
@@ -201,8 +241,9 @@ impl Wait {
         // Like any signer, the node's own keys count only once it holds their last head, or a later one.
         let lacks_own_head = self.has_lost_data(chain)
             && self.last_current.is_some_and(|last| !has_last_head(chain, last));
-        if !lacks_own_head && !std::mem::replace(&mut self.has_own_keys, true) {
-            self.evidence.add_keys(chain, inputs.keys.get_keys());
+        let own_keys = inputs.keys.get_keys();
+        if !lacks_own_head && self.own_key_count.replace(own_keys.len()) != Some(own_keys.len()) {
+            self.evidence.add_keys(chain, own_keys);
         }
         self.count_signatures(chain, pools, inputs, is_quick);
         self.record_progress(chain, now);
@@ -214,6 +255,9 @@ impl Wait {
             return Some(WaitReason::ClockMismatch { offset_slots });
         }
         let majority_slot = self.evidence.find_majority_slot();
+        let has_marker = inputs.is_record_current || inputs.keys.is_current();
+        self.is_marker_expired &=
+            has_marker && majority_slot.is_none() && !inputs.is_evidence_waived;
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, sync, slot))
             || self.lacks_claimed_finality(chain, sync)
         {
@@ -222,6 +266,9 @@ impl Wait {
             if seen <= total / 2 && majority_slot.is_none() && needs_evidence {
                 self.evidence_time = None;
                 return Some(WaitReason::Evidence);
+            }
+            if self.evidence_time.is_none() && self.awaits_confirmation(chain, inputs) {
+                return Some(WaitReason::PeerSearch);
             }
             self.evidence_time = Some(self.evidence_time.map_or(now, |time| time.min(now)));
             if self.get_search_end(chain).is_some_and(|end| now < end) {
@@ -257,7 +304,7 @@ impl Wait {
         &mut self,
         chain: &mut Chain,
         pools: &mut Pools,
-        WaitInputs { relay, clocks, is_new_node, .. }: &WaitInputs,
+        WaitInputs { relay, clocks, .. }: &WaitInputs,
         is_quick: bool,
     ) {
         let clock_slot = chain.get_config().get_slot_at(clocks.system_time);
@@ -266,8 +313,6 @@ impl Wait {
         presence.retain(|(data, _)| {
             is_evidence(chain, self.start_slot, data.slot, data.head_root)
                 && has_reached(chain, data.finalized)
-                // A new node has no fence that would withhold its reports until a block proves that finality.
-                && !(*is_new_node && data.finalized.epoch > chain.get_finalized().epoch)
         });
         // A node that has lost nothing needs votes only to see that its peers are not stale.
         let start_slot = self.start_slot.saturating_sub(is_quick.into());

@@ -303,7 +303,7 @@ fn payload_limit_applies_from_the_first_slot_of_the_upgrade() {
 }
 
 #[test]
-fn trust_expires_only_while_the_node_is_not_current() {
+fn trust_expires_only_while_the_clock_is_beyond_the_period() {
     let config = COMMON.0.get_config();
     let disk = create_disk(config, &[]);
     let poll_at = |epoch, trusted_epoch| {
@@ -320,7 +320,7 @@ fn trust_expires_only_while_the_node_is_not_current() {
     poll_at(1001 + TRUST_PERIOD_EPOCHS, 1000).unwrap_err();
 
     let mut node = open_node(config, &disk, UPGRADE_SLOT, 0).unwrap();
-    let pause_slot = get_start_slot(expiry_epoch + 5);
+    let pause_slot = get_start_slot(expiry_epoch - 1);
     poll_slots(&mut node, UPGRADE_SLOT..pause_slot).unwrap();
     let built = build_blocks(&mut create_builder(true), [UPGRADE_SLOT].into_iter()).remove(0);
     // A pause or a wrong clock, which is then corrected.

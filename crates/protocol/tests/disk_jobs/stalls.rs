@@ -23,6 +23,32 @@ fn a_snapshot_expires_two_slots_after_a_stalled_disk_has_held_back_a_payload() {
     assert_eq!(harness.check_snapshot().head.slot, 3);
 }
 
+/// The first sync covers only the first payload, and the others have waited for it.
+#[test]
+fn the_end_of_a_sync_does_not_renew_a_snapshot_while_later_payloads_are_overdue() {
+    let mut harness = stall_disk(6);
+    harness.run_jobs().unwrap();
+    assert!(harness.check_snapshot().head.slot < 4);
+    assert!(harness.node.get_snapshot_lifetime().is_zero());
+    harness.run_jobs().unwrap();
+    assert_eq!(harness.node.get_snapshot_lifetime().as_secs(), 24);
+}
+
+#[test]
+fn the_end_of_a_sync_does_not_renew_a_snapshot_while_later_finality_is_overdue() {
+    let mut harness = Harness::new(0);
+    let options = BlockOptions { parent_status: PayloadStatus::Empty, ..Default::default() };
+    while harness.receive_block(&options).state.get_finalized_checkpoint().epoch == 0 {
+        harness.run_jobs().unwrap();
+    }
+    (0..48).for_each(|_| drop(harness.receive_block(&options)));
+    while harness.check_snapshot().finalized.checkpoint.epoch < 3 {
+        assert!(harness.node.get_snapshot_lifetime().is_zero());
+        harness.run_jobs().unwrap();
+    }
+    assert_eq!(harness.node.get_snapshot_lifetime().as_secs(), 24);
+}
+
 #[test]
 fn the_signing_status_expires_two_slots_after_a_stalled_disk_has_held_back_the_record() {
     let mut harness = Harness::new(VALIDATOR_COUNT);

@@ -314,9 +314,35 @@ fn running_node_reports_no_head_while_its_clock_is_over_a_slot_behind() {
             "{lag_s}: {}",
             network.get_readiness(0)
         );
+        let vote_count = network.hosts[0].votes.len();
+        network.run_slots(8);
+        let has_signed = network.hosts[0].votes.len() > vote_count;
+        let is_signing = network.get_node(0).get_signing_status().not_signing_count == 0;
+        assert_eq!([has_signed, is_signing], [!is_silent; 2], "{lag_s}");
         network.hosts[0].clock_offset_s = 0;
         network.run_slots(4);
         assert_eq!(network.get_snapshot(0).head, network.get_snapshot(1).head, "{lag_s}");
+        network.run_slots(4);
+        assert!(network.hosts[0].votes.len() > vote_count, "{lag_s}");
+    }
+}
+
+/// No block of a peer follows the correction, so none can refute the proof of the lag.
+#[test]
+fn correction_of_the_clock_ends_the_proof_of_its_lag() {
+    for (lag_s, is_restarted) in [(23, false), (108, true)] {
+        let mut network = Network::new(&[100, 0]);
+        network.run_slots(20);
+        network.hosts[1].clock_offset_s = -lag_s;
+        if is_restarted {
+            network.start_node(1);
+        }
+        network.run_slots(6);
+        assert_eq!(network.get_state_name(1), "clock_behind");
+        network.hosts[0].side = 1;
+        network.hosts[1].clock_offset_s = 0;
+        network.run_slots(1);
+        assert_ne!(network.get_state_name(1), "clock_behind", "{lag_s}");
     }
 }
 

@@ -161,7 +161,7 @@ fn shift_of_the_boot_clock_in_either_direction_stops_no_node() {
 #[test]
 fn clock_jump_sets_a_fence_although_the_marker_matches() {
     for has_jumped in [false, true] {
-        let mut network = Network::new(&[60, 40]);
+        let mut network = Network::new(&[20, 40, 40]);
         network.run_slots(140);
         network.stop_node(1);
         network.hosts[0].is_paused = true;
@@ -183,7 +183,7 @@ fn votes_of_a_downtime_are_cast_only_for_a_chain_with_a_later_block() {
     (0..2).for_each(|index| network.stop_node(index));
     network.run_slots(8);
     let vote_count = network.hosts[0].votes.len();
-    network.start_node(0);
+    (0..2).for_each(|index| network.start_node(index));
     while network.get_node(0).get_chain().get_head().slot <= 10 {
         assert!(network.hosts[0].votes[vote_count..].iter().all(|(data, _)| data.slot >= 18));
         network.run_steps(1);
@@ -200,7 +200,7 @@ fn crash_between_the_fences_of_the_node_and_its_keys_hides_no_clock_jump() {
     network.hosts[0].is_paused = true;
     network.run_slots(100);
     (network.hosts[0].is_paused, network.hosts[0].boot_offset_slots) = (false, -100);
-    network.run_steps(24);
+    network.run_steps(49);
     assert_eq!(network.get_state_name(0), "peer_search");
     // The node's fence takes two writes of its marker, and the new clocks would be the third.
     network.hosts[0].markers.fail_after(3);

@@ -3,7 +3,6 @@
 
 use cassowary_storage::KeyStore;
 
-use crate::copies::lose_finality_of_a_follower;
 use crate::network::{Directories, Network, select_version_1};
 use crate::nonces::replay_gossip;
 use crate::{EQUAL_STAKES, get_finalized_epoch, get_first_report, has_voted};
@@ -65,20 +64,6 @@ fn copy_beside_a_cut_off_original_equals_a_move() {
     assert!(copy_votes.iter().any(|(data, signers)| {
         original_votes.iter().any(|it| it.0.is_slashable_with(data) && it.1.contains(&signers[0]))
     }));
-}
-
-#[test]
-fn wiped_and_rebooted_node_without_keys_equals_a_new_one() {
-    let [new, wiped] = [4, 3].map(|index| {
-        let (mut network, _) = lose_finality_of_a_follower();
-        network.hosts[index].boot_count += 1;
-        start_recording(&mut network, index, Directories::default());
-        network.run_slots(4);
-        network
-    });
-    assert_equal_inputs((&new, 4), (&wiped, 3));
-    assert_eq!(get_first_report(&new, 4).1, get_finalized_epoch(&new, 1));
-    assert!(get_first_report(&wiped, 3).1 < 2);
 }
 
 #[test]

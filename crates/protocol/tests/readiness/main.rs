@@ -4,6 +4,7 @@
 
 mod clocks;
 mod copies;
+mod deposits;
 mod duplicates;
 mod fence;
 mod history_gap;
@@ -14,8 +15,10 @@ mod lost_data;
 mod moved_keys;
 mod network;
 mod nonces;
+mod originals;
 mod quick_restart;
 mod restored_supermajority;
+mod trust;
 mod version_1;
 
 use cassowary_protocol::votes::{PresenceData, PresenceMessage};
@@ -204,7 +207,8 @@ fn network_resumes_on_presence_once_over_half_of_the_stake_is_back() {
     network.start_node(2);
     network.run_slots(1);
     assert_silent(&network, 2, "peer_search");
-    network.run_slots(10);
+    // Under two thirds of the stake confirm no marker, so the fence takes the rest of the epoch.
+    network.run_slots(36);
     assert!((0..3).all(|index| has_voted(&network, index)));
 }
 
@@ -214,7 +218,7 @@ fn node_that_starts_after_a_long_outage_has_ended_is_current_at_once() {
     network.run_slots(10);
     (0..2).for_each(|index| network.stop_node(index));
     network.run_slots(20_000);
-    network.start_node(0);
+    copies::accept_copy(&mut network, 0);
     network.run_slots(10);
     network.start_node(1);
     network.run_slots(1);
@@ -241,7 +245,7 @@ fn presence_counts_only_for_a_recent_slot_after_the_start_and_a_held_block() {
 #[test]
 fn signed_head_that_nobody_serves_does_not_delay_a_restart() {
     let [expected, delayed] = [false, true].map(|has_claim| {
-        let mut network = create_network_after_outage(3);
+        let mut network = create_network_after_outage(4);
         let states = (0..4).map(|_| {
             network.run_slots(1);
             let slot = network.get_slot();

@@ -58,7 +58,9 @@ fn moved_keys_do_not_vote_on_a_stale_node() {
         let moved_count = network.hosts[0].keys.len();
         move_keys(&mut network, 0);
         network.run_slots(130);
-        assert_eq!(network.get_node(1).get_signing_status().not_signing_count, moved_count);
+        // The marker of a stopped target has expired, which fences its earlier keys too.
+        let expected = if is_target_stopped { network.hosts[1].keys.len() } else { moved_count };
+        assert_eq!(network.get_node(1).get_signing_status().not_signing_count, expected);
         network.hosts[1].side = 0;
         network.run_slots(200);
         assert!(get_finalized_epoch(&network, 1) > 3);

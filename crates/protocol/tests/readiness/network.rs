@@ -21,7 +21,7 @@ use cassowary_storage::{
 };
 use cassowary_types::p2p::*;
 use cassowary_types::{
-    Attestation, AttestationData, Decode, Encode, NetworkConfig, Parameters, Root,
+    Attestation, AttestationData, Decode, Encode, NetworkConfig, Parameters, Root, SecretKey,
     SignedBeaconBlock, Slot, Timestamp, ValidatorIndex,
 };
 
@@ -53,6 +53,8 @@ pub struct Directories {
 pub struct Host {
     node: Option<Node>,
     pub keys: Vec<ValidatorKey>,
+    /// The keys that its key file lists without a validator index.
+    pub deposited_keys: Vec<SecretKey>,
     pub directories: Directories,
     pub options: StartOptions,
     pub clock_offset_slots: i64,
@@ -193,9 +195,14 @@ impl Network {
 
     /// Starts, one step before genesis, one host for each of `stake_percentages`.
     pub fn before_genesis(stake_percentages: &[u64]) -> Self {
+        Self::with_parameters(stake_percentages, Parameters::DEFAULT)
+    }
+
+    /// Like `before_genesis`, with the `parameters` of the genesis.
+    pub fn with_parameters(stake_percentages: &[u64], parameters: Parameters) -> Self {
         let builder = ChainBuilder::with_options(&GenesisOptions {
             validator_count: VALIDATOR_COUNT,
-            parameters: has_nonces().then_some(Parameters::DEFAULT),
+            parameters: has_nonces().then_some(parameters),
             ..GenesisOptions::default()
         });
         let config = NetworkConfig { genesis_time: 1_000_000, ..builder.get_config().clone() };
@@ -300,7 +307,10 @@ impl Network {
             boot_clock: host.boot_clock.clone(),
             marker_directory: Some(host.markers.clone()),
         };
-        let (disk, keys) = (&*host.directories.keys, host.keys.clone());
+        let keys = host.keys.iter().cloned().map(Into::into);
+        let keys =
+            Vec::from_iter(keys.chain(host.deposited_keys.iter().map(|it| (None, it.clone()))));
+        let disk = &*host.directories.keys;
         let keys = KeyStore::open_on_machine(disk, &self.config, keys, &machine).unwrap();
         host.start_count += 1;
         host.options.nonce_seed = Root::right_padding_from(&[index as u8, host.start_count]);
@@ -351,6 +361,12 @@ impl Network {
     pub fn send_gossip(&mut self, index: usize, topic: Topic, body: Bytes) {
         let (id, peer) = (MessageId(0), get_peer(self.hosts.len()));
         self.run_node(index, Some(NetworkEvent::Gossip { id, peer, topic, body }));
+    }
+
+    /// Gives host `index` an `operation`, as a wallet does.
+    pub fn submit_operation(&mut self, index: usize, operation: cassowary_types::SignedOperation) {
+        let (now, node) = (self.read_clock(index), self.hosts[index].node.as_mut().unwrap());
+        node.submit_operation(operation.into(), Root::ZERO, now).unwrap();
     }
 
     /// Delivers a request of `Service::Challenge` from the connected host `sender`, which does not get the response.

@@ -151,7 +151,7 @@ fn newer_backup_does_not_revert_what_an_older_one_has_reported() {
         let newer_backup = network.create_backup(0);
         network.hosts[0].side = 0;
         network.restore_node(0, older_backup);
-        network.run_slots(3);
+        network.run_slots(4);
         assert_eq!(get_first_report(&network, 0).1, 2);
         network.hosts[0].side = 1;
         network.restore_node(0, newer_backup);
@@ -260,5 +260,20 @@ fn restart_on_a_fast_clock_is_quick_only_if_the_clock_is_corrected_within_four_s
             2 => assert!(get_first_report(&network, 0).0 >= 12),
             _ => assert_silent(&network, 0, "evidence"),
         }
+    }
+}
+
+#[test]
+fn pause_while_the_chain_loads_allows_no_quick_restart_and_no_launch() {
+    for running_slots in [0, 10] {
+        let mut network = Network::before_genesis(&[20, 80]);
+        network.run_slots(running_slots);
+        network.stop_node(0);
+        network.run_slots(64);
+        let host = &mut network.hosts[0];
+        (host.side, host.options.uptime) = (1, std::time::Duration::from_secs(64 * 12));
+        network.start_node(0);
+        network.run_slots(16);
+        assert_silent(&network, 0, "evidence");
     }
 }

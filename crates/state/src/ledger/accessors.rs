@@ -50,7 +50,7 @@ impl BeaconState {
         TrustedState {
             epoch: self.get_epoch(),
             summary: self.get_rules_summary(),
-            rules: *self.get_rules(),
+            rules: Some(*self.get_rules()),
             active_increments: self.get_total_weight(),
         }
     }

@@ -48,6 +48,22 @@ pub fn starting_node_awaits_finality_that_is_proven_off_the_head_chain() {
 }
 
 #[test]
+fn restored_or_wiped_node_names_no_stored_finality_below_its_reports() {
+    for is_wiped in [false, true] {
+        let (mut network, mut backups) = crate::create_network_with_backups(&[0, 100]);
+        network.hosts[0].side = 1;
+        network.reboot_node(0, if is_wiped { Directories::default() } else { backups.remove(0) });
+        for step in 0..96 {
+            network.hosts[0].side = u8::from(step < 48);
+            let node = network.get_node(0);
+            assert!(!node.may_name_finality() || node.get_chain().get_finalized().epoch == 2);
+            network.run_steps(1);
+        }
+        assert!(network.get_node(0).may_name_finality());
+    }
+}
+
+#[test]
 fn copied_node_awaits_finality_whose_block_only_it_has_held() {
     let (mut network, mut backups) = create_network_with_finality_on_a_fork();
     network.hosts[0].side = 0;
@@ -166,12 +182,33 @@ pub fn lose_finality_of_a_follower() -> (Network, Directories) {
 
 #[test]
 fn copied_or_wiped_follower_awaits_finality_whose_block_is_lost() {
-    for has_backup in [true, false] {
+    for (has_backup, is_rebooted) in [(true, false), (false, false), (false, true)] {
         let (mut network, backup) = lose_finality_of_a_follower();
+        network.hosts[3].boot_count += u8::from(is_rebooted);
         network.restore_node(3, if has_backup { backup } else { Directories::default() });
         network.run_slots(80);
         assert!(get_first_report(&network, 3).1 >= 2, "finality reverted");
     }
+}
+
+#[test]
+fn new_node_joins_at_once_while_finality_is_timely_and_in_a_stall_once_it_is_accepted() {
+    let mut network = Network::new(&[60, 40, 0]);
+    network.run_slots(140);
+    network.run_steps(6);
+    network.reboot_node(2, Directories::default());
+    network.run_steps(1);
+    assert_eq!(get_first_report(&network, 2), (140, 2));
+
+    network.stop_node(1);
+    network.run_slots(64);
+    network.reboot_node(2, Directories::default());
+    network.run_slots(8);
+    assert_silent(&network, 2, "fence");
+    assert!(network.get_readiness(2).to_string().contains("keys accept-copy"));
+    network.accept_copy(2);
+    network.run_slots(2);
+    assert_eq!(get_first_report(&network, 2).1, get_finalized_epoch(&network, 0));
 }
 
 #[test]

@@ -167,7 +167,8 @@ fn restore_beside_a_leaked_host(stake_percentages: [u64; 3], is_data_lost: bool)
     // An outage raises the rate of the leak, which shortens the test.
     (0..2).for_each(|index| network.stop_node(index));
     network.run_slots(64_000);
-    (0..2).for_each(|index| network.start_node(index));
+    // Under two thirds of the stake return, which confirms no marker.
+    (0..2).for_each(|index| accept_copy(&mut network, index));
     network.run_slots(32);
     while get_finalized_epoch(&network, 1) == stalled_epoch {
         assert!(network.get_slot() < 68_000, "the leak has not restored finality");

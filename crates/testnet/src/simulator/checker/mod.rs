@@ -244,7 +244,7 @@ impl Checker {
 
     /// At the answer after a start, excuses what the promises exclude, and returns the head slot that `host` owes
     /// at most. A restore loses nothing unless a reboot has removed the marker. Even then the fence keeps every
-    /// report, except for a node that equals a new one, and on a slow clock under version 1.
+    /// report, except on a slow clock without a nonce, and for the head of a node that equals a new one.
     fn finish_wait(
         &mut self,
         host: HostIndex,
@@ -263,9 +263,9 @@ impl Checker {
         };
         let Some(restore) = self.restarts.take_restore(host) else { return Ok(Some(Slot::MAX)) };
         let may_excuse = restore.is_rebooted && self.may_leave_assumptions;
-        let has_nonce = snapshot.head_state.get_rules().has_ledger() && !looks_new;
+        let has_nonce = snapshot.head_state.get_rules().has_ledger() && !looks_new && !start.is_new;
         let is_clock_unproven = start.has_slow_clock && !has_nonce;
-        let lacks_fence = may_excuse && (is_clock_unproven || start.is_new);
+        let lacks_fence = may_excuse && is_clock_unproven;
         let known = if looks_new { Progress::default() } else { known };
         // The host is also held to whatever it has recovered beyond `known`.
         let held = known.max_fields(Progress::from_snapshot(snapshot));
@@ -284,7 +284,8 @@ impl Checker {
             true => "excused_restores_beside_stale_majorities",
             false => "checked_restores",
         });
-        Ok(Some(if lacks_fence { known.head_slot } else { Slot::MAX }))
+        let may_lose_head = lacks_fence || (may_excuse && start.is_new);
+        Ok(Some(if may_lose_head { known.head_slot } else { Slot::MAX }))
     }
 
     pub fn check_step(
