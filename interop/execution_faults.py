@@ -58,6 +58,10 @@ class Follower:
     def unmount_volume(self) -> None:
         subprocess.run(["umount", self.volume], check=True)
 
+    def sync_volume(self) -> None:
+        """ethrex does not sync the metadata of a new database, and cannot start without that."""
+        subprocess.run(["sync", "--file-system", self.volume], check=True)
+
     def stop_processes(self, processes: list[Process]) -> None:
         for process in processes:
             process.handle.kill()
@@ -122,6 +126,7 @@ class Follower:
         faults: list[Callable[[], None]] = [self.kill_client, self.kill_connector]
         faults += [self.remove_state_directory, self.cut_power, self.fill_disk]
         assert self.wait_for_recovery()
+        self.sync_volume()
         for index in range(fault_count):
             fault = faults[index % len(faults)]
             time.sleep(random.uniform(0, 3))
@@ -136,6 +141,7 @@ class Follower:
                 shutil.rmtree(self.client.data_directory)
                 self.finalized_number = 0
                 assert self.wait_for_recovery(), f"{self.client.name} stalls with a new database"
+                self.sync_volume()
         assert self.finalized_number > 0
         return counts
 

@@ -28,6 +28,8 @@ pub(super) struct Path {
     pub invalid_hashes: Vec<Root>,
     /// Those among the payloads of `positions` that the operator has not confirmed, oldest first.
     rejections: Vec<Rejection>,
+    /// The rejections before the last position, so that a poll need not scan a long path.
+    earlier_rejections: Vec<Rejection>,
 }
 
 impl Path {
@@ -44,6 +46,7 @@ impl Path {
             extended_root: None,
             invalid_hashes,
             rejections: Vec::new(),
+            earlier_rejections: Vec::new(),
         }
     }
 
@@ -66,9 +69,28 @@ impl Path {
         blocks: impl Iterator<Item = BlockSummary>,
     ) {
         self.blocks.truncate(kept_count);
-        self.positions.truncate(kept_count.max(1));
+        self.truncate_positions(kept_count.max(1));
         self.blocks.extend(blocks);
         (self.head_status, self.justified_slot) = (None, 0);
+    }
+
+    fn truncate_positions(&mut self, count: usize) {
+        if count < self.positions.len() {
+            self.positions.truncate(count);
+            self.earlier_rejections.clear();
+            (0..count - 1).for_each(|index| self.scan_outcome(index));
+        }
+    }
+
+    /// Adds the payload of the block at `index` to `earlier_rejections`.
+    fn scan_outcome(&mut self, index: usize) {
+        if let Some(outcome) = self.find_included_outcome(index) {
+            Rejection::append_outcome(&mut self.earlier_rejections, outcome);
+        }
+    }
+
+    fn find_included_outcome(&self, index: usize) -> Option<Outcome> {
+        self.is_executable(index).then(|| self.find_outcome(index))?
     }
 
     /// Moves the anchor to a finalized block before the start slot. All of those have one state.
@@ -111,8 +133,9 @@ impl Path {
 
     /// The positions after the payload of `outcome` are derived anew.
     pub fn insert_outcome(&mut self, outcome: Outcome) -> std::io::Result<()> {
-        if let Some(index) = self.find_index(outcome.root) {
-            self.positions.truncate(index + 1);
+        let index = self.positions.partition_point(|it| it.slot < outcome.slot);
+        if self.positions.get(index).is_some_and(|it| it.root == outcome.root) {
+            self.truncate_positions(index + 1);
         }
         self.store.insert_outcome(outcome)
     }
@@ -152,15 +175,19 @@ impl Path {
             && let Some(head) = self.find_head_after(self.positions.len() - 1)
         {
             let parent_mix = self.compute_mix(self.positions.len() - 1);
+            self.scan_outcome(self.positions.len() - 1);
             self.positions.push_back(Position { slot, root, parent_mix, head });
         }
-        let indices = (0..self.positions.len()).filter(|index| self.is_executable(*index));
-        let outcomes = indices.filter_map(|index| self.find_outcome(index));
-        self.rejections = Rejection::collect_from(outcomes);
+        self.rejections.clone_from(&self.earlier_rejections);
+        if let Some(outcome) = self.find_included_outcome(self.positions.len() - 1) {
+            Rejection::append_outcome(&mut self.rejections, outcome);
+        }
         self.rejections.retain(|it| !self.invalid_hashes.contains(&it.outcome.block_hash));
         let unsettled = self.rejections.iter().find(|it| !self.is_settled(it));
         let end_slot = self.finalized.0.min(unsettled.map_or(Slot::MAX, |it| it.outcome.slot));
-        self.rejections.retain(|it| it.outcome.slot >= end_slot);
+        for rejections in [&mut self.rejections, &mut self.earlier_rejections] {
+            rejections.retain(|it| it.outcome.slot >= end_slot);
+        }
         while let Some(position) = self.positions.get(1).filter(|it| it.slot <= end_slot) {
             self.store.append_position(*position)?;
             self.positions.pop_front();

@@ -36,30 +36,21 @@ pub(super) struct Rejection {
 }
 
 impl Rejection {
-    /// Returns the rejections among `outcomes`, which are those of one branch in order.
-    pub fn collect_from(outcomes: impl Iterator<Item = Outcome>) -> Vec<Self> {
-        let mut rejections = Vec::<Self>::new();
-        for outcome in outcomes {
-            if outcome.is_executed() {
-                for rejection in &mut rejections {
-                    rejection.sibling_slot.get_or_insert(outcome.slot);
-                    rejection.support_count += usize::from(!outcome.is_own);
-                }
-            } else if outcome.rejected_slot == outcome.slot {
-                let block_hashes = vec![outcome.block_hash];
-                rejections.push(Self {
-                    outcome,
-                    sibling_slot: None,
-                    block_hashes,
-                    support_count: 0,
-                });
-            } else if let Ok(index) =
-                rejections.binary_search_by_key(&outcome.rejected_slot, |it| it.outcome.slot)
-            {
-                rejections[index].block_hashes.push(outcome.block_hash);
+    /// Extends `rejections`, which are those of one branch, by the `outcome` of its next payload.
+    pub fn append_outcome(rejections: &mut Vec<Self>, outcome: Outcome) {
+        if outcome.is_executed() {
+            for rejection in rejections {
+                rejection.sibling_slot.get_or_insert(outcome.slot);
+                rejection.support_count += usize::from(!outcome.is_own);
             }
+        } else if outcome.rejected_slot == outcome.slot {
+            let block_hashes = vec![outcome.block_hash];
+            rejections.push(Self { outcome, sibling_slot: None, block_hashes, support_count: 0 });
+        } else if let Ok(index) =
+            rejections.binary_search_by_key(&outcome.rejected_slot, |it| it.outcome.slot)
+        {
+            rejections[index].block_hashes.push(outcome.block_hash);
         }
-        rejections
     }
 
     /// A client that rejects the block that it has built disputes its own verdict.
