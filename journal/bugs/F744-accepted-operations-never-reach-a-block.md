@@ -12,4 +12,4 @@
 
 **Cost.** One selection of a block's operations in each slot, and up to 64 KB of repeated operations. Retained operations take at most 10 MiB in their encoding. A sender's retained operations are dropped once the head has refused the next of them for 512 slots, as after the expiry of a predecessor.
 
-**Tests.** `operations::tests::delivery`. The simulator's users now submit as the API does, also in series of up to 64 nonces, and `AcceptedOperations` checks the promise.
+**Tests.** `operations::tests::delivery`. The simulator's users now submit as the API does, also in series of up to 64 nonces, and `AcceptedOperations` checks the promise. With the planted bug `operation-not-repeated`, 5 of 60 runs of the family `upgrade` fail.

@@ -385,6 +385,7 @@ impl<'a> Simulation<'a> {
     /// Fails until every honest node has finalized a later slot than the last fault's, has its
     /// whole history and votes.
     fn check_recovery(&mut self) -> Result<()> {
+        wallets::check_accepted_operations(&mut self.hosts)?;
         let World { scenario, checker, .. } = &self.world;
         let must_recover =
             |host: usize| scenario.roles[host].is_honest() && !scenario.lost_hosts.contains(host);
@@ -414,7 +415,7 @@ impl<'a> Simulation<'a> {
             );
         }
         self.signer.iter().try_for_each(|signer| signer.check_recovery(self.recovery_slot))?;
-        wallets::check_recovery(self.recovery_slot, &mut self.hosts, &self.world)?;
+        wallets::check_recovery(self.recovery_slot, &self.world)?;
         self.reader.iter().try_for_each(Reader::check_recovery)?;
         self.publishers.iter().try_for_each(Publisher::check_recovery)
     }

@@ -108,15 +108,16 @@ pub fn handle_tick(slot: Slot, tick: u32, hosts: &mut [Host], world: &mut World)
     Ok(())
 }
 
+/// Fails while an operation that a running process has accepted is overdue.
+pub fn check_accepted_operations(hosts: &mut [Host]) -> Result<()> {
+    hosts.iter_mut().filter_map(Host::get_node_process).try_for_each(|process| {
+        process.node.iter().try_for_each(|node| process.accepted_operations.check_inclusion(node))
+    })
+}
+
 /// Fails under version 2 until a block has included an operation since `recovery_slot`. Users can submit one only
-/// once a node reports a head. Also fails while an accepted operation is overdue.
-pub fn check_recovery(recovery_slot: Slot, hosts: &mut [Host], world: &World) -> Result<()> {
-    for process in hosts.iter_mut().filter_map(Host::get_node_process) {
-        process
-            .node
-            .iter()
-            .try_for_each(|node| process.accepted_operations.check_inclusion(node))?;
-    }
+/// once a node reports a head.
+pub fn check_recovery(recovery_slot: Slot, world: &World) -> Result<()> {
     let World { fixture, scenario, network, checker } = world;
     let slots = recovery_slot..=fixture.config.get_slot_at(network.now);
     let mut blocks = slots.flat_map(|slot| checker.ledger.iter_blocks_at(slot));
