@@ -579,3 +579,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F748](bugs/F748-corrected-clock-stays-behind.md): A corrected clock was still reported as behind (fixed)
 - [F771](bugs/F771-signs-on-a-slow-clock.md): A node signed while it waited in `clock_behind` (fixed)
 - [F810](bugs/F810-default-payload-limit-in-spec.md): A waiting node named the default payload limit (fixed)
+- [F712](bugs/F712-verify-misses-lost-payloads.md): `history verify` exited with 0 after a loss (fixed)
+- [F713](bugs/F713-import-skips-listed-items.md): `history import` read neither copy of an item that the node listed (fixed)
+- [F715](bugs/F715-offline-commands-migrate.md): History commands and refused starts migrated a directory (fixed)
+- [F770](bugs/F770-migration-blocks-api-and-signals.md): The migration blocked the API and signals, and needed more space than documented (fixed)
+- [F831](bugs/F831-kept-export-file-is-not-synced.md): A rerun of `history export` kept a file without syncing it (fixed)
+- [F832](bugs/F832-transient-read-error-deletes-data.md): One failed read deleted a payload (fixed)

@@ -132,6 +132,14 @@ impl Network {
         function()
     }
 
+    /// Fails as `start` would for `options`, and starts nothing.
+    pub fn check_options(options: &NetworkOptions) -> Result<(), StartError> {
+        validate_options(options)?;
+        let Some(address) = &options.listen_address else { return Ok(()) };
+        let socket = resolve_address(address).and_then(std::net::UdpSocket::bind);
+        socket.map(drop).map_err(|cause| StartError::Listen { address: address.clone(), cause })
+    }
+
     /// Returns the current peers and bans.
     pub fn get_peer_table(&self) -> PeerTable {
         self.core.lock().get_peer_table()

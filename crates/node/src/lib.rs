@@ -3,6 +3,7 @@
 mod atomic_file;
 pub mod builder;
 mod checkpoint_source;
+mod data_directory;
 mod error;
 mod gossip_events;
 mod head_loop;

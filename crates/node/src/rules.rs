@@ -19,24 +19,37 @@ const TRUST_FORMAT_VERSION: u32 = 1;
 /// With younger finality, the finalized checkpoint itself shows when the node was current.
 const MAX_UNRECORDED_EPOCHS: Epoch = 4;
 
-/// Refuses a schedule that changes anything at or before the node's finality or `floor`, and otherwise records it.
-/// The record is in the keys directory, because the floor outlives the data directory.
-pub(crate) fn adopt_schedule(
+/// Refuses a schedule that changes anything at or before `floor`, unless the finalized block of `store` confirms it.
+/// Returns the first epoch in which it differs from the record in the keys directory.
+pub(crate) fn check_schedule(
     options: &NodeOptions,
-    store: &ChainStore,
+    store: Option<&ChainStore>,
     floor: Option<Checkpoint>,
-) -> Result<(), NodeError> {
-    let confirmed_epoch = check_finalized_rules(&options.config, store)?;
+) -> Result<Option<Epoch>, NodeError> {
+    let confirmed_epoch =
+        store.map_or(Ok(None), |it| check_finalized_rules(&options.config, it))?;
     let (schedule, path) = (&options.config.schedule, options.keys_directory.join(SCHEDULE_FILE));
     let Some(epoch) = schedule.find_first_difference(Schedule::load(&path)?.get_ids()) else {
-        return Ok(());
+        return Ok(None);
     };
     let finalized_epoch = floor.map_or(0, |it| it.epoch);
     // The finalized block shows which rules the node has followed, whatever the record says.
     if epoch <= finalized_epoch && confirmed_epoch < Some(epoch) {
         return Err(NodeError::ScheduleChange { epoch, finalized_epoch, path });
     }
+    Ok(Some(epoch))
+}
+
+/// Records a schedule that passes `check_schedule`. The record is in the keys directory, because the floor outlives the
+/// data directory.
+pub(crate) fn adopt_schedule(
+    options: &NodeOptions,
+    store: &ChainStore,
+    floor: Option<Checkpoint>,
+) -> Result<(), NodeError> {
+    let Some(epoch) = check_schedule(options, Some(store), floor)? else { return Ok(()) };
     tracing::info!(first_changed_epoch = epoch, "adopting a changed upgrades.toml");
+    let (schedule, path) = (&options.config.schedule, options.keys_directory.join(SCHEDULE_FILE));
     Ok(write_file_atomically(&path, schedule.to_string().as_bytes())?)
 }
 

@@ -14,17 +14,15 @@ use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{Channel, Network, NetworkOptions, PeerAddress, derive_peer_id};
 use cassowary_protocol::chain::recover_finality;
 use cassowary_protocol::{Node, StartOptions};
-use cassowary_storage::{
-    CHAIN_DIRECTORY, ChainStore, HISTORY_DIRECTORY, HistoryOptions, HistoryReader, HistoryStore,
-    KeyStore, SnapshotStore,
-};
+use cassowary_storage::{ChainStore, HistoryReader, KeyStore};
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal};
 use cassowary_types::{NetworkConfig, SignatureScheme, get_epoch};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::sync::mpsc;
 
+use crate::data_directory::CheckedDataDirectory;
 use crate::head_loop::{HeadChannels, HeadLoop};
-use crate::history::{HistoryDriverOptions, HistoryHandle, HistoryStores};
+use crate::history::{HistoryDriverOptions, HistoryHandle};
 use crate::join::Join;
 use crate::key_hints::start_key_hints;
 use crate::keymanager::start_keymanager;
@@ -33,42 +31,15 @@ use crate::memory::start_memory_budget;
 use crate::priority::{API_NICENESS, create_priority_hook, prioritize_head_threads};
 use crate::rules::{adopt_schedule, read_trusted_epoch, record_trust};
 use crate::signer::SignerLink;
-use crate::state_archive::{open_state_archive, start_extending_archive};
+use crate::state_archive::{check_state_archive, open_state_archive, start_extending_archive};
 use crate::status_line::log_status_lines;
 use crate::{Environment, NodeError, NodeOptions};
 
 const MAX_API_THREAD_COUNT: usize = 4;
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
-fn open_stores(
-    options: &NodeOptions,
-    environment: &Environment,
-) -> Result<HistoryStores, NodeError> {
-    let genesis_root = options.config.genesis_block_root;
-    let open_disk = |name| environment.open_disk(&options.data_directory.join(name));
-    let (chain_disk, history_disk) = (open_disk(CHAIN_DIRECTORY)?, open_disk(HISTORY_DIRECTORY)?);
-    // On a full disk, the stores need the space that a lower retention frees.
-    let payload_retention =
-        options.retention.apply(&*history_disk, genesis_root, rand::random())?;
-    let history_options = HistoryOptions { history_slots: None, payload_retention };
-    #[cfg(feature = "testing")]
-    let history_options =
-        HistoryOptions { history_slots: environment.history_slots, ..history_options };
-    let mut history = HistoryStore::open(history_disk.clone(), genesis_root, history_options)?;
-    let payloads = history.get_payload_store().clone();
-    let chain = ChainStore::open_with_payloads(chain_disk, &options.config, payloads)?;
-    if let Some(checkpoint) = options.checkpoint {
-        history.expect_checkpoint(checkpoint);
-    }
-    let snapshots = SnapshotStore::open(history_disk, genesis_root)?
-        .with_genesis_file(options.genesis_file.clone());
-    Ok(HistoryStores { history, snapshots, chain })
-}
-
-fn build_network_options(
-    options: &NodeOptions,
-    keys: &KeyStore,
-) -> Result<NetworkOptions, NodeError> {
+/// The result lacks the node's `identity_seed`.
+fn build_network_options(options: &NodeOptions) -> Result<NetworkOptions, NodeError> {
     let config = &options.config;
     let boot_nodes = config.boot_nodes.iter().map(|address| address.parse::<PeerAddress>());
     Ok(NetworkOptions {
@@ -89,7 +60,7 @@ fn build_network_options(
         schedule: config.schedule.clone(),
         signature_scheme: config.signature_scheme,
         ..NetworkOptions::new(
-            keys.get_node_key(),
+            Default::default(),
             config.genesis_block_root,
             config.get_slot_duration(),
         )
@@ -218,10 +189,21 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     options.check_directories()?;
     prioritize_head_threads();
     let metrics = PrometheusBuilder::new().install_recorder()?;
-    let mut stores = open_stores(&options, &environment)?;
+    let data_directory = CheckedDataDirectory::open(&options, &environment)?;
     let keys = check_keys_directory(&options, &environment)?;
+    data_directory.check_schedule(&options, keys.get_finality_floor())?;
+    check_state_archive(&options)?;
+    // No earlier process has the addresses once the directories are locked.
+    let address = options.api_address;
+    let listener = std::net::TcpListener::bind(address)
+        .map_err(|cause| NodeError::ApiAddress { address, cause })?;
+    let network_options = build_network_options(&options)?;
+    Network::check_options(&network_options)?;
     let key_file = keys.get_key_file().clone();
     let signer_tasks = start_keymanager(options.keymanager.as_ref(), &config, key_file)?;
+
+    // What can refuse the start without the stores precedes this, since it migrates and deletes.
+    let mut stores = data_directory.into_stores(&options, &listener).await?;
     adopt_schedule(&options, &stores.chain, keys.get_finality_floor())?;
     let keys = open_keys_directory(&options, keys)?;
     let history_reader = stores.history.get_reader();
@@ -231,11 +213,8 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
     let state_archive = open_state_archive(&options, &environment, history_reader.clone())?;
     // No earlier process is running once the directories are locked.
     let start_time = Instant::now();
-    let address = options.api_address;
-    let listener = std::net::TcpListener::bind(address)
-        .map_err(|cause| NodeError::ApiAddress { address, cause })?;
 
-    let network_options = build_network_options(&options, &keys)?;
+    let network_options = NetworkOptions { identity_seed: keys.get_node_key(), ..network_options };
     #[cfg(feature = "testing")]
     let network_options = NetworkOptions { hooks: environment.network_hooks, ..network_options };
     let (network, channels) = Network::start(network_options)?;

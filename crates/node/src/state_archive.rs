@@ -28,6 +28,14 @@ fn load_genesis(path: &Path, config: &NetworkConfig) -> std::io::Result<BeaconSt
     })
 }
 
+/// Refuses to create an archive without its genesis file.
+pub(crate) fn check_state_archive(options: &NodeOptions) -> std::io::Result<()> {
+    if options.has_state_archive && !options.data_directory.join(STATE_ARCHIVE_DIRECTORY).exists() {
+        load_genesis(&options.genesis_file, &options.config)?;
+    }
+    Ok(())
+}
+
 /// Returns `None` unless `options` ask for the archive.
 pub(crate) fn open_state_archive(
     options: &NodeOptions,

@@ -106,11 +106,11 @@ fn directories_of_release_0_1_0_open_whole() {
     }
 
     let history_disk = open_disk(&path.join("data/history"));
-    let report = audit_history(history_disk.clone()).unwrap();
-    assert_eq!((report.failed_count, report.unchecked_count), (0, 0));
     let history =
         HistoryStore::open(history_disk.clone(), config.genesis_block_root, Default::default());
     let reader = history.unwrap().get_reader();
+    let report = audit_history(history_disk.clone()).unwrap();
+    assert_eq!((report.failed_count, report.unchecked_count), (0, 0));
     assert!(reader.get_coverage().is_complete());
     assert_eq!(reader.get_coverage().get_verified_ranges(), [0..=287]);
     for slot in 0..=287 {

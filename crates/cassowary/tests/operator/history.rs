@@ -58,10 +58,17 @@ async fn blocks_promise_a_share_unless_it_is_below_that_of_the_stake() {
     }
 }
 
-/// Returns the line of `history verify` that counts the items of `data_directory`.
+/// Returns the line of `history verify` that counts the items of `data_directory`. It must find no new damage, but
+/// `copy_anchor` has lost the record of the unfinished period, which no archive has.
 async fn count_items(workspace: &Workspace, data_directory: &str) -> String {
-    let output =
-        workspace.run_to_success(&format!("history verify --data-dir {data_directory}")).await;
+    let arguments = format!("history verify --data-dir {data_directory}");
+    let output = workspace.create_command(&arguments).output().await.unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    match data_directory {
+        "copy" => assert!(log.contains("error: 1 items are still lost to earlier damage"), "{log}"),
+        _ => assert!(output.status.success(), "{log}"),
+    }
+    let output = String::from_utf8(output.stdout).unwrap();
     output.lines().find(|line| line.starts_with("verified: ")).unwrap().into()
 }
 
@@ -93,7 +100,10 @@ async fn import_of_an_export_restores_lost_history() {
     assert!(log.contains("notes.history: it does not start as a file of"), "{log}");
     assert!(count_items(&workspace, "copy").await.starts_with("verified: 32 chunks"));
     let import = "history import --data-dir copy files/period-00000.history";
-    assert!(workspace.run_to_success(import).await.contains("added 0 chunks with blocks"));
+    let output = workspace.create_command(import).output().await.unwrap();
+    assert!(String::from_utf8(output.stdout).unwrap().contains("added 0 chunks with blocks"));
+    let import = format!("history import --data-dir {source} files/period-00000.history");
+    assert!(workspace.run_to_success(&import).await.contains("added 0 chunks with blocks"));
 }
 
 #[tokio::test]
@@ -109,7 +119,8 @@ async fn history_across_an_upgrade_is_verified_exported_and_imported() {
         .run_to_success(&format!("history export --data-dir {source} --output-dir files"))
         .await;
     copy_anchor(&workspace, &source, "copy");
-    workspace.run_to_success("history import --data-dir copy files").await;
+    let log = workspace.run_to_failure("history import --data-dir copy files").await;
+    assert!(log.contains("error: 1 errors") && log.contains("skipped 1 payloads"), "{log}");
     assert!(count_items(&workspace, "copy").await.starts_with("verified: 64 chunks"));
 
     // The same network's file, from before the upgrade was scheduled.

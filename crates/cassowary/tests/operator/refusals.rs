@@ -97,3 +97,32 @@ fn second_process_other_network_and_conflicting_checkpoint_are_refused() {
     assert_refused(path, &checkpoint, "conflicts with checkpoint");
     assert!(read_files(&path.join("data")) == files, "a refused node changed the data directory");
 }
+
+#[test]
+fn refused_start_applies_no_retention() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let arguments =
+        "genesis --output-dir first --signatures stand-in --nodes 1 --slot-ms 50 --genesis-delay 0";
+    assert!(run_until_line(path, arguments, "error").0.0.wait().unwrap().success());
+    drop(run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), "started the node"));
+    let files = read_files(&path.join("data"));
+    let udp_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let tcp_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (udp_address, tcp_address) =
+        (udp_socket.local_addr().unwrap(), tcp_listener.local_addr().unwrap());
+    let (network, free_address) = ("--network first/network.toml", "127.0.0.1:0".parse().unwrap());
+    for (keys_directory, listen_address, api_address, cause) in [
+        ("absent", free_address, free_address, "last ran with validators"),
+        ("first/keys/node-0", udp_address, free_address, "in use"),
+        ("first/keys/node-0", free_address, tcp_address, "cannot bind the API"),
+    ] {
+        let arguments = format!(
+            "node --data-dir data {network} --keys-dir {keys_directory} --listen {listen_address} \
+             --api {api_address} --payload-retention 0"
+        );
+        let (mut process, log) = run_until_line(path, &arguments, "head_slot");
+        assert!(log.contains(cause) && process.0.wait().unwrap().code() == Some(1), "{log}");
+        assert!(read_files(&path.join("data")) == files, "{cause}");
+    }
+}

@@ -46,6 +46,14 @@ impl ChainStore {
         Self::open_at_floor(disk, config, payloads, None, None)
     }
 
+    /// Fails if `disk` is of another network or of an unknown format, and returns whether an open would migrate it.
+    /// It changes nothing.
+    pub fn check_directory(disk: Arc<dyn Disk>, genesis_root: Root) -> Result<bool, StorageError> {
+        let names = disk.list_files()?;
+        check_files(disk, genesis_root, &names)?;
+        Ok(!list_file_numbers(&names, LOG_PREFIX).is_empty())
+    }
+
     /// Makes the trusted `floor` the finalized checkpoint if it is newer and the files hold its state, as after the
     /// loss of its finality record. Also stores what `verifier` accepts of a migration's unverified records.
     /// Call it before any other use of the store.
@@ -194,14 +202,13 @@ impl ChainStore {
     }
 }
 
-/// Checks and migrates the files of `disk`, and returns their names afterwards.
-fn open_directories(
+/// Checks the network and the format of the files `names`, and also returns whether the log has one of its own.
+fn check_files(
     disk: Arc<dyn Disk>,
-    config: &NetworkConfig,
-    payloads: &PayloadStore,
-) -> Result<(RecordDirectory, LogDirectory, Vec<String>), StorageError> {
-    let (mut names, genesis_root) = (disk.list_files()?, config.genesis_block_root);
-    let (log_directory, has_own_log) = LogDirectory::open(disk.clone(), genesis_root, &names)?;
+    genesis_root: Root,
+    names: &[String],
+) -> Result<(RecordDirectory, LogDirectory, bool), StorageError> {
+    let (log_directory, has_own_log) = LogDirectory::open(disk.clone(), genesis_root, names)?;
     let has_preamble = |name: &&String| {
         parse_file_number(name, LOG_PREFIX).is_some()
             || parse_state_root(name).is_some()
@@ -209,6 +216,18 @@ fn open_directories(
     };
     let directory =
         RecordDirectory::open(disk, genesis_root, names.iter().filter(has_preamble), has_own_log)?;
+    Ok((directory, log_directory, has_own_log))
+}
+
+/// Checks and migrates the files of `disk`, and returns their names afterwards.
+fn open_directories(
+    disk: Arc<dyn Disk>,
+    config: &NetworkConfig,
+    payloads: &PayloadStore,
+) -> Result<(RecordDirectory, LogDirectory, Vec<String>), StorageError> {
+    let mut names = disk.list_files()?;
+    let (directory, log_directory, has_own_log) =
+        check_files(disk, config.genesis_block_root, &names)?;
     payloads.move_from(&directory.disk)?;
     if migrate_log(&directory, &log_directory, payloads, &names)? {
         names = directory.disk.list_files()?;

@@ -19,11 +19,27 @@ pub use space::DiskSpace;
 /// The block size of the file system. A write to a part of a block reads the block first, and so
 /// fails if the block is unreadable. A write of the whole block replaces it.
 pub const BLOCK_BYTES: usize = 4096;
+/// A cable or a network volume can fail a read once, and callers delete what is lost.
+const READ_RETRY_COUNT: usize = 2;
+
+fn read_with_retries(
+    file: &(impl DiskFile + ?Sized),
+    offset: u64,
+    buffer: &mut [u8],
+) -> io::Result<()> {
+    for _ in 0..READ_RETRY_COUNT {
+        match file.read_at(offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+            result => return result,
+        }
+    }
+    file.read_at(offset, buffer)
+}
 
 /// Replaces the disk block at `offset` with zeros if it is unreadable, so that a write to a part of it succeeds.
 pub fn clear_unreadable_block(file: &dyn DiskFile, offset: u64) -> io::Result<()> {
     let block_offset = offset - offset % BLOCK_BYTES as u64;
-    match file.read_at(block_offset, &mut [0]) {
+    match read_with_retries(file, block_offset, &mut [0]) {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             file.write_at(block_offset, &[0; BLOCK_BYTES])
         }
@@ -82,7 +98,7 @@ pub trait DiskFile: Debug + Send + Sync {
     /// Like `read_at`, but returns false if the range is missing or lost, which is damage. Any other
     /// error says nothing about the data.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        match self.read_at(offset, buffer) {
+        match read_with_retries(self, offset, buffer) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(%error, offset, length = buffer.len(), "cannot read stored data");

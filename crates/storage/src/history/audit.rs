@@ -9,14 +9,12 @@ use cassowary_history::{
 use cassowary_types::{Encode, Slot, TreeHash};
 use rayon::prelude::*;
 
-use super::keys::{KEYS_FILE, restore_anchor};
 use super::manifest::{Item, ItemLocation, Part};
 use super::metadata::Metadata;
-use super::retention::RETENTION_FILE;
-use super::share_policy::SHARE_FILES;
+use super::retention::repair_policy_files;
 use super::snapshot::Snapshot;
-use super::{HistoryCoverage, HistoryError, HistoryOptions, HistoryStore, accept_unavailable};
-use crate::{Disk, PayloadStore, StorageError};
+use super::{HistoryCoverage, HistoryError, OfflineHistory, accept_unavailable};
+use crate::{Disk, PayloadStore, SnapshotStore, StorageError};
 
 #[derive(Debug)]
 pub struct AuditReport {
@@ -28,30 +26,12 @@ pub struct AuditReport {
     /// Items, manifests and anchor copies that were damaged, missing or invalid. The items are
     /// invalidated, so the node fetches them again.
     pub failed_count: u64,
+    /// Items that this or an earlier read has invalidated, and that the node has yet to fetch again.
+    pub unrepaired_count: u64,
+    /// The snapshots and the files of the share's policy that were damaged or missing.
+    pub damaged_file_names: Vec<String>,
     /// Items that the stored anchor cannot check until backfill has delivered others, or whose keys are not stored.
     pub unchecked_count: u64,
-}
-
-/// Opens the history of a stopped node with its stored anchor, and with options that delete nothing.
-pub(super) fn open_offline(
-    disk: Arc<dyn Disk>,
-) -> Result<(HistoryStore, HistoryAnchor), StorageError> {
-    let is_setting = |name: &str| name == RETENTION_FILE || SHARE_FILES.contains(&name);
-    let mut byte_count = 0;
-    for name in disk.list_files()?.into_iter().filter(|name| !is_setting(name)) {
-        byte_count += disk.open_file(&name)?.get_length()?;
-    }
-    if byte_count == 0 {
-        let message = "the directory holds no history, as before a node has its checkpoint";
-        return Err(std::io::Error::new(std::io::ErrorKind::NotFound, message).into());
-    }
-    let create_error =
-        || StorageError::Damaged("the directory has no intact history anchor and keys".into());
-    let metadata = Metadata::detect(&*disk, KEYS_FILE)?.ok_or_else(create_error)?;
-    let store =
-        HistoryStore::open(disk.clone(), metadata.genesis_block_root, HistoryOptions::default())?;
-    let data = store.get_reader().get_coverage().anchor.clone().ok_or_else(create_error)?;
-    Ok((store, restore_anchor(&*disk, metadata, data)?))
 }
 
 /// Passes every stored item through its verifier, and invalidates those that fail.
@@ -64,8 +44,10 @@ pub fn audit_history_with_progress(
     disk: Arc<dyn Disk>,
     report_progress: impl Fn(usize, usize) + Sync,
 ) -> Result<AuditReport, StorageError> {
-    let (mut store, anchor) = open_offline(disk)?;
-    let reader = store.get_reader();
+    let OfflineHistory { mut store, reader, anchor, policy } = OfflineHistory::open(disk.clone())?;
+    let genesis_block_root = reader.0.genesis_block_root;
+    let mut damaged_file_names = repair_policy_files(&*disk, Metadata { genesis_block_root })?;
+    damaged_file_names.extend(SnapshotStore::open(disk, genesis_block_root)?.remove_damaged()?);
     let snapshot = reader.0.get_snapshot();
     let coverage = &snapshot.coverage;
     let auditor = Auditor { anchor, snapshot: &snapshot };
@@ -98,8 +80,12 @@ pub fn audit_history_with_progress(
     entries().try_for_each(|(index, _)| snapshot.read_chunk_roots(index).map(drop))?;
     store.commit()?;
     let [period_count, chunk_count, payload_count] = counts.map(|(checked_count, _)| checked_count);
+    let mut coverage = (*reader.get_coverage()).clone();
+    coverage.shares = policy;
     Ok(AuditReport {
-        coverage: reader.get_coverage(),
+        unrepaired_count: coverage.count_unrepaired_items(),
+        damaged_file_names,
+        coverage: coverage.build_snapshot(coverage.get_version()),
         chunk_count,
         period_count,
         payload_count,

@@ -9,7 +9,6 @@ use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::merkle::fold_branch;
 use cassowary_types::{BeaconBlockHeader, Period, Root, Slot};
 
-use super::HistoryOptions;
 use super::manifest::{
     CHUNK_COUNT, ChunkEntry, Item, ItemLocation, ItemState, Part, PeriodManifest,
 };
@@ -19,7 +18,8 @@ use crate::DiskFile;
 /// An immutable snapshot of what is verified and durable. Its methods read no disk.
 #[derive(Clone, Debug, Default)]
 pub struct HistoryCoverage {
-    pub(super) options: HistoryOptions,
+    /// See `HistoryOptions::history_slots`.
+    pub(super) history_slots: Option<u64>,
     pub(super) shares: SharePolicy,
     /// Whether less than the reserve was free at the last measurement.
     pub(super) is_at_reserve: bool,
@@ -54,8 +54,8 @@ pub(super) fn get_chunk_slots(index: u64) -> Range<Slot> {
 }
 
 impl HistoryCoverage {
-    pub(super) fn new(options: HistoryOptions) -> Self {
-        Self { options, ..Self::default() }
+    pub(super) fn new(history_slots: Option<u64>, shares: SharePolicy) -> Self {
+        Self { history_slots, shares, ..Self::default() }
     }
 
     /// Increases with each commit, and each invalidation of damaged data.

@@ -13,6 +13,7 @@ mod limits;
 mod manifest;
 mod manifest_log;
 mod metadata;
+mod offline;
 mod open_chunk;
 mod period_file;
 mod policy;
@@ -35,13 +36,14 @@ pub use audit::{AuditReport, audit_history, audit_history_with_progress};
 pub use coverage::HistoryCoverage;
 pub use limits::MAX_RECORD_RANGE_SLOTS;
 pub use metadata::HISTORY_FORMAT_VERSION;
+pub use offline::OfflineHistory;
 pub use period_file::{PERIOD_FILE_VERSION, PeriodFileError, PeriodFileHeader};
 pub use reader::HistoryReader;
 pub use retention::{Retention, RetentionOptions, ShareOption, mark_history_unseeded};
 pub use segments::ShareReport;
 pub use share_policy::{ShareUpdate, Staker};
 pub use store::{BlockSource, HistoryStore};
-pub use transfer::{ImportReport, ItemCounts, OfflineHistory};
+pub use transfer::{ImportReport, ItemCounts};
 
 use crate::StorageError;
 
@@ -51,6 +53,7 @@ pub struct HistoryOptions {
     /// Slots before the anchor that are backfilled. `None` is all. Only test networks set a limit, so that many
     /// nodes fit on one machine.
     pub history_slots: Option<u64>,
+    /// Applies only to a directory on which no node has run, such as the generator's. Any other stores its own.
     pub payload_retention: Retention,
 }
 

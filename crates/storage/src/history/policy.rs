@@ -7,7 +7,7 @@ use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::share::{Share, get_segment};
 use cassowary_types::{Period, Slot, get_period};
 
-use super::manifest::{ChunkEntry, ItemState};
+use super::manifest::{ChunkEntry, ItemState, Part};
 use super::share_policy::Disposition;
 use super::{HistoryCoverage, HistoryError};
 
@@ -25,9 +25,9 @@ impl HistoryCoverage {
     /// An item is required if the options cover it, or if this node has had it or needs it to serve
     /// what it has.
     pub(super) fn is_required(&self, key: ItemKey) -> bool {
-        let (anchor_slot, options) = (self.get_anchor_slot(), self.options);
-        let first_slot = (options.history_slots != Some(0))
-            .then(|| anchor_slot.saturating_sub(options.history_slots.unwrap_or(u64::MAX)));
+        let (anchor_slot, history_slots) = (self.get_anchor_slot(), self.history_slots);
+        let first_slot = (history_slots != Some(0))
+            .then(|| anchor_slot.saturating_sub(history_slots.unwrap_or(u64::MAX)));
         match key {
             ItemKey::Blocks(index) => {
                 let is_covered = index
@@ -111,7 +111,7 @@ impl HistoryCoverage {
 
     /// Returns the first slot of the retention. Earlier payloads have expired, unless they are in the share or inherited.
     pub(super) fn get_first_retained_payload_slot(&self) -> Slot {
-        self.options.payload_retention.get_first_kept_slot(self.get_anchor_slot())
+        self.shares.payload_retention.get_first_kept_slot(self.get_anchor_slot())
     }
 
     /// Returns a slot before which every payload has expired.
@@ -123,7 +123,7 @@ impl HistoryCoverage {
     }
 
     pub(super) fn get_first_backfilled_payload_slot(&self) -> Slot {
-        self.options.payload_retention.get_first_backfilled_slot(self.get_anchor_slot())
+        self.shares.payload_retention.get_first_backfilled_slot(self.get_anchor_slot())
     }
 
     /// Returns the error for an absent item, which is at `slot`.
@@ -218,6 +218,23 @@ impl HistoryCoverage {
     /// Like `get_missing_payloads`, for the other payloads of the share. The history is complete without them.
     pub fn get_missing_share_payloads(&self) -> Vec<PayloadRequest> {
         self.iter_missing_share_payloads().collect()
+    }
+
+    /// Returns how many items that this node had are damaged, and wait for backfill.
+    pub(super) fn count_unrepaired_items(&self) -> u64 {
+        let is_damaged = |state: ItemState| state == ItemState::Damaged;
+        let count_chunk_items = |index| {
+            let Some(entry) = self.get_entry(index) else { return 0 };
+            let payload_slots = entry.damaged_payload_slots.iter_slots(index);
+            let has_part = |get_state: fn(&Part) -> ItemState| {
+                entry.parts.iter().any(|part| is_damaged(get_state(part)))
+            };
+            payload_slots.filter(|slot| self.is_required(ItemKey::Payload(*slot))).count()
+                + usize::from(has_part(|it| it.records))
+                + usize::from(has_part(|it| it.blocks) && self.is_required(ItemKey::Blocks(index)))
+        };
+        let period_count = self.manifests.iter().filter(|it| is_damaged(it.record)).count();
+        (period_count + self.get_chunk_indices().map(count_chunk_items).sum::<usize>()) as u64
     }
 
     /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.

@@ -4,14 +4,17 @@
 use std::fmt;
 use std::str::FromStr;
 
+use cassowary_history::CHUNKS_PER_PERIOD;
 use cassowary_types::share::{Share, get_segment};
 use cassowary_types::{Decode, DecodeError, Encode, Root, Slot};
 
 use super::coverage::get_chunk_slots;
 use super::limits::AUTO_PAYLOAD_RETENTION_SLOTS;
+use super::manifest::BLOCKS_FILE_ID;
+use super::manifest_log::ManifestLog;
 use super::metadata::{Metadata, StoredAnchor};
-use super::share_policy::{Disposition, SharePolicy};
-use super::store::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, needs_migration};
+use super::share_policy::{Disposition, SHARE_FILES, SharePolicy};
+use super::store::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, get_data_file_name, needs_migration};
 use crate::{Disk, StorageError};
 
 pub(super) const RETENTION_FILE: &str = "retention";
@@ -162,6 +165,65 @@ fn delete_payload_files(
     Ok(deleted_bytes)
 }
 
+/// Returns the space of the blocks that `policy` expires to the file system, and returns their bytes. It writes nothing,
+/// so the manifest lists them until `HistoryStore::open`.
+fn free_expired_blocks(
+    disk: &dyn Disk,
+    metadata: Metadata,
+    anchor: &StoredAnchor,
+    policy: SharePolicy,
+) -> Result<u64, StorageError> {
+    let file = disk.open_existing_file(&get_data_file_name(BLOCKS_FILE_ID))?;
+    let Some((file, sequence)) = file.zip(anchor.manifest_sequence) else { return Ok(0) };
+    let mut freed_bytes = 0;
+    for (period, manifest) in ManifestLog::open(disk, metadata, sequence)?.1.manifests {
+        let entries = (period * CHUNKS_PER_PERIOD..).zip(&manifest.chunks).filter(|(index, _)| {
+            policy.classify_blocks(*index, anchor.data.header.slot) == Disposition::Expired
+        });
+        let parts = entries.flat_map(|(_, entry)| &entry.parts).filter(|part| part.has_records());
+        let locations = parts.filter_map(|part| part.blocks.get_location());
+        for location in locations.filter(|it| it.file_id == BLOCKS_FILE_ID) {
+            let offsets = location.extent.offset..location.extent.get_end_offset();
+            freed_bytes += offsets.end - offsets.start;
+            file.punch_hole(offsets)?;
+        }
+    }
+    Ok(freed_bytes)
+}
+
+/// Writes those of the files of `policy` that are outdated or damaged.
+fn write_policy_files(
+    disk: &dyn Disk,
+    metadata: Metadata,
+    policy: SharePolicy,
+) -> Result<(), StorageError> {
+    policy.write(disk, metadata)?;
+    let SharePolicy { block_retention, payload_retention, .. } = policy;
+    let backup = RetentionBackup { block_retention, payload_retention };
+    if !policy.is_unseeded() && metadata.read_file(disk, RETENTION_FILE)? != Some(backup) {
+        metadata.write_file(disk, RETENTION_FILE, 0, &backup)?;
+    }
+    Ok(())
+}
+
+/// Returns the names of the policy's files that are missing or damaged, and restores them if a copy is intact.
+pub(super) fn repair_policy_files(
+    disk: &dyn Disk,
+    metadata: Metadata,
+) -> Result<Vec<String>, StorageError> {
+    let (policy, mut names) = (SharePolicy::read(disk, metadata)?, Vec::new());
+    for name in SHARE_FILES {
+        let copy = metadata.read_file::<SharePolicy>(disk, name)?;
+        names.extend(copy.is_none().then(|| name.into()));
+    }
+    let backup = metadata.read_file::<RetentionBackup>(disk, RETENTION_FILE)?;
+    if backup.is_none() && !policy.is_some_and(|policy| policy.is_unseeded()) {
+        names.push(RETENTION_FILE.into());
+    }
+    policy.map(|policy| write_policy_files(disk, metadata, policy)).transpose()?;
+    Ok(names)
+}
+
 /// Records that no node has run on the new history directory `disk`, which otherwise equals one that has lost its seed.
 pub fn mark_history_unseeded(
     disk: &dyn Disk,
@@ -172,7 +234,7 @@ pub fn mark_history_unseeded(
 
 impl RetentionOptions {
     /// Stores the options in the history directory `disk`, and returns its payload retention. A directory without a
-    /// seed gets `new_seed`. Payloads are deleted before anything is written, so a lower value works on a full disk.
+    /// seed gets `new_seed`. Blocks and payloads are deleted before anything is written, so a lower value works on a full disk.
     pub fn apply(
         self,
         disk: &dyn Disk,
@@ -190,7 +252,7 @@ impl RetentionOptions {
         let first_kept_slot = retention.get_first_kept_slot(anchor_slot);
         let deleted_bytes = delete_payload_files(disk, first_kept_slot, |slot| {
             let segment = get_segment(slot);
-            match policy.classify_payloads(get_chunk_slots(segment), retention, anchor_slot) {
+            match policy.classify_payloads(get_chunk_slots(segment), anchor_slot) {
                 Disposition::Kept => false,
                 // The chain store still uses the payloads from the anchor on.
                 Disposition::Surplus => {
@@ -211,14 +273,21 @@ impl RetentionOptions {
                 deleted_bytes,
             );
         }
-        if policy.block_retention.is_below(stored.block_retention) {
+        let is_block_retention_lowered = policy.block_retention.is_below(stored.block_retention);
+        let deleted_block_bytes = match &anchor {
+            Some(anchor) if is_block_retention_lowered || policy.share < stored.share => {
+                free_expired_blocks(disk, metadata, anchor, policy)?
+            }
+            _ => 0,
+        };
+        if is_block_retention_lowered {
             let first_slot = policy.get_first_recent_block_slot(anchor_slot);
             log_lowered_retention(
                 "block",
                 stored.block_retention,
                 policy.block_retention,
                 first_slot,
-                0,
+                deleted_block_bytes,
             );
         }
         if policy.share < stored.share && anchor_slot > 0 {
@@ -235,14 +304,7 @@ impl RetentionOptions {
             );
         }
         tracing::info!(share = %policy.share, block_retention = %policy.block_retention, payload_retention = %retention, "history retention");
-        policy.write(disk, metadata)?;
-        let new_backup = RetentionBackup {
-            block_retention: policy.block_retention,
-            payload_retention: retention,
-        };
-        if backup != Some(new_backup) {
-            metadata.write_file(disk, RETENTION_FILE, 0, &new_backup)?;
-        }
+        write_policy_files(disk, metadata, policy)?;
         Ok(retention)
     }
 
@@ -256,7 +318,7 @@ impl RetentionOptions {
         new_seed: u64,
     ) -> Result<SharePolicy, StorageError> {
         let stored = SharePolicy::read(disk, metadata)?;
-        if let Some(policy) = stored.filter(|policy| *policy != SharePolicy::default()) {
+        if let Some(policy) = stored.filter(|policy| !policy.is_unseeded()) {
             return Ok(policy);
         }
         let is_data = |name: &String| name.starts_with("data-") || name.starts_with("payloads-");

@@ -24,7 +24,7 @@ impl HistoryReader {
 
 impl Snapshot<'_> {
     /// Reads the items of the period that starts at `slot`, and its payload. Returns their bytes.
-    fn scrub_slot(&self, slot: Slot) -> Result<usize, StorageError> {
+    pub(super) fn scrub_slot(&self, slot: Slot) -> Result<usize, StorageError> {
         let count_bytes = |result: Result<Vec<u8>, HistoryError>| {
             accept_unavailable(result).map(|bytes| bytes.map_or(0, |bytes| bytes.len()))
         };

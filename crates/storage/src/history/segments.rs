@@ -34,7 +34,7 @@ pub struct ShareReport {
 
 impl HistoryCoverage {
     pub(super) fn classify_payloads(&self, slots: Range<Slot>) -> Disposition {
-        self.shares.classify_payloads(slots, self.options.payload_retention, self.get_anchor_slot())
+        self.shares.classify_payloads(slots, self.get_anchor_slot())
     }
 
     pub(super) fn classify_blocks(&self, segment: Segment) -> Disposition {
@@ -83,7 +83,7 @@ impl HistoryCoverage {
     }
 
     pub fn get_share(&self) -> Share {
-        match (self.shares.block_retention, self.options.payload_retention) {
+        match (self.shares.block_retention, self.shares.payload_retention) {
             (Retention::All, Retention::All) => Share::ALL,
             _ => self.shares.share,
         }

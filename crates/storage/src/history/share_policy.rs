@@ -127,6 +127,11 @@ impl SharePolicy {
         policy
     }
 
+    /// Returns whether no node has run on the directory.
+    pub fn is_unseeded(&self) -> bool {
+        Self { payload_retention: Retention::Auto, ..*self } == Self::default()
+    }
+
     fn inherit_history(&mut self, end_slot: Slot) {
         (self.inherited_block_end_slot, self.inherited_payload_end_slot) = (end_slot, end_slot);
     }
@@ -240,13 +245,8 @@ impl SharePolicy {
     }
 
     /// `slots` lie in one segment, and are kept if any of them is.
-    pub fn classify_payloads(
-        &self,
-        slots: Range<Slot>,
-        retention: Retention,
-        anchor_slot: Slot,
-    ) -> Disposition {
-        let segment = get_segment(slots.start);
+    pub fn classify_payloads(&self, slots: Range<Slot>, anchor_slot: Slot) -> Disposition {
+        let (segment, retention) = (get_segment(slots.start), self.payload_retention);
         let first_retained_slot = match retention {
             Retention::Auto => anchor_slot.saturating_sub(AUTO_PAYLOAD_RETENTION_SLOTS),
             _ => retention.get_first_kept_slot(anchor_slot),

@@ -3,22 +3,19 @@
 use std::collections::BTreeMap;
 use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_history::{
-    HistoryAnchor, PayloadRequest, VerifiedChunk, VerifiedPayloads, VerifiedPeriod,
-    VerifiedRecords, VerifyError,
+    PayloadRequest, VerifiedChunk, VerifiedPayloads, VerifiedPeriod, VerifiedRecords, VerifyError,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{Period, get_period};
 use rayon::prelude::*;
 
-use super::audit::open_offline;
 use super::period_file::{IndexEntry, ItemId, ItemKind, PeriodFileError, PeriodFileHeader};
 use super::share_policy::Disposition;
-use super::{HistoryCoverage, HistoryError, HistoryReader, HistoryStore, accept_unavailable};
-use crate::{Disk, StorageError};
+use super::{HistoryCoverage, HistoryError, OfflineHistory, accept_unavailable};
+use crate::StorageError;
 
 /// An import verifies this much on all cores, and commits it. An interruption loses no more.
 const BATCH_BYTES: usize = 32 * 1024 * 1024;
@@ -68,19 +65,7 @@ enum VerifiedItem {
     Payload(VerifiedPayloads),
 }
 
-/// The history of a stopped node, with its stored anchor.
-pub struct OfflineHistory {
-    store: HistoryStore,
-    reader: HistoryReader,
-    anchor: HistoryAnchor,
-}
-
 impl OfflineHistory {
-    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
-        let (store, anchor) = open_offline(disk)?;
-        Ok(Self { reader: store.get_reader(), store, anchor })
-    }
-
     pub fn get_finished_periods(&self) -> Range<Period> {
         0..get_period(self.anchor.get_slot())
     }
@@ -97,14 +82,12 @@ impl OfflineHistory {
         }
     }
 
-    fn is_expired(&self, coverage: &HistoryCoverage, ItemId { kind, slot }: ItemId) -> bool {
-        let (mut policy, anchor_slot) = (coverage.shares, self.anchor.get_slot());
+    fn is_expired(&self, ItemId { kind, slot }: ItemId) -> bool {
+        let (mut policy, anchor_slot) = (self.policy, self.anchor.get_slot());
         policy.is_awaiting_update = false;
         let disposition = match kind {
             ItemKind::Blocks => policy.classify_blocks(slot / SLOTS_PER_CHUNK, anchor_slot),
-            ItemKind::Payload => {
-                policy.classify_payloads(slot..slot + 1, policy.payload_retention, anchor_slot)
-            }
+            ItemKind::Payload => policy.classify_payloads(slot..slot + 1, anchor_slot),
             ItemKind::Period | ItemKind::Records => Disposition::Kept,
         };
         disposition == Disposition::Expired
@@ -158,6 +141,14 @@ impl OfflineHistory {
         }
     }
 
+    /// Returns the node's own copy of an item, unless that is absent or damaged. Each item has one valid encoding.
+    fn read_stored_item(&self, id: ItemId) -> Result<Option<Bytes>, StorageError> {
+        match Self::is_stored(&self.reader.get_coverage(), id) {
+            true => accept_unavailable(self.read_item(id)),
+            false => Ok(None),
+        }
+    }
+
     /// Returns `None` if the store lacks the records that the verification needs.
     fn verify_item(
         &self,
@@ -195,7 +186,7 @@ impl OfflineHistory {
     /// Returns the header of the file for `period`, which is finished, or `None` if there is nothing to write.
     ///
     /// `previous` is the file that `create_output` will replace. Its items are kept, since the node may have
-    /// pruned them. The output is created only if the node has an item that it lacks or has damaged.
+    /// pruned them. The output is created only if the node has an item that it lacks, or has with other bytes.
     pub fn export_period<Output: Write + Seek>(
         &self,
         period: Period,
@@ -218,6 +209,8 @@ impl OfflineHistory {
             }
             for (entry, offset) in header.list_items() {
                 match entry.read_item(file, offset) {
+                    Ok(bytes) if self.read_stored_item(entry.id)?.is_some_and(|it| it != bytes) => {
+                    }
                     Ok(_) => _ = items.insert(entry.id, Some((entry, offset))),
                     Err(_) if items.contains_key(&entry.id) => {}
                     Err(error) => return Err(error),
@@ -247,7 +240,7 @@ impl OfflineHistory {
         Ok(Some((header, Some(output))))
     }
 
-    /// Verifies and stores the items of `file` that the node lacks. The last payload of a period needs the next
+    /// Checks every item of `file`, and stores those that the node lacks or has damaged. The last payload of a period needs the next
     /// period's records, so import later periods first.
     pub fn import_period(
         &mut self,
@@ -264,15 +257,17 @@ impl OfflineHistory {
         let file_length = file.seek(SeekFrom::End(0))?;
         let intact_count = items
             .partition_point(|(entry, offset)| offset + u64::from(entry.length) <= file_length);
+        // A response omits some stored bytes, such as the offsets of rows.
+        self.reader.0.get_snapshot().scrub_slot(header.period * SLOTS_PER_PERIOD)?;
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
         for (position, (entry, offset)) in items[..intact_count].iter().enumerate() {
-            if !Self::is_stored(&self.reader.get_coverage(), entry.id) {
-                match entry.read_item(file, *offset) {
-                    Ok(bytes) => batch.push((*entry, Bytes::from(bytes))),
-                    Err(error) => report.errors.push(error),
-                }
-                batch_bytes += entry.length as usize;
+            let stored_bytes = self.read_stored_item(entry.id)?;
+            match entry.read_item(file, *offset) {
+                Ok(bytes) if stored_bytes.is_some_and(|it| it == bytes) => {}
+                Ok(bytes) => batch.push((*entry, Bytes::from(bytes))),
+                Err(error) => report.errors.push(error),
             }
+            batch_bytes += entry.length as usize;
             let next_kind = items[..intact_count].get(position + 1).map(|(next, _)| next.id.kind);
             if batch_bytes >= BATCH_BYTES || next_kind != Some(entry.id.kind) {
                 self.import_batch(std::mem::take(&mut batch), &mut report)?;
@@ -280,8 +275,7 @@ impl OfflineHistory {
                 batch_bytes = 0;
             }
         }
-        let coverage = self.reader.get_coverage();
-        let expired_items = items.iter().filter(|(entry, _)| self.is_expired(&coverage, entry.id));
+        let expired_items = items.iter().filter(|(entry, _)| self.is_expired(entry.id));
         expired_items.for_each(|(entry, _)| report.expired.add_item(entry));
         let truncated_id = items.get(intact_count).map(|(entry, _)| entry.id.to_string());
         report.errors.extend(truncated_id.map(PeriodFileError::Truncated));
@@ -312,8 +306,9 @@ impl OfflineHistory {
             }
             valid_entries.push(entry);
         }
-        if !valid_entries.is_empty() {
-            self.store.commit()?;
+        match valid_entries.is_empty() {
+            true => self.store.commit_invalidations()?,
+            false => self.store.commit()?,
         }
         let coverage = self.reader.get_coverage();
         for entry in valid_entries {

@@ -5,6 +5,7 @@
 //! damaged one is removed when it is read.
 
 use std::collections::BTreeSet;
+use std::io::{Read, Take};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -133,16 +134,7 @@ impl SnapshotStore {
         if !self.epochs.lock().contains(&epoch) {
             return Ok(None);
         }
-        let file = self.disk.open_file(&get_file_name(epoch))?;
-        let header =
-            read_bytes(&*file, 0, HEADER_BYTES)?.and_then(|it| Header::from_ssz_bytes(&it).ok());
-        let mut decoded = None;
-        if let Some((version, _, checksum)) = header.filter(|it| it.1 == self.genesis_block_root) {
-            let offsets = HEADER_BYTES as u64..file.get_length()?;
-            decoded = read_stream(&*file, offsets, checksum, |body| {
-                (version, Anchor::read_from(body, Some(registry)))
-            })?;
-        }
+        let decoded = self.read_checked(epoch, |body| Anchor::read_from(body, Some(registry)))?;
         // The checksum does not cover the file's own version, so only that of the state can be trusted.
         let anchor = match decoded {
             Some((
@@ -165,6 +157,35 @@ impl SnapshotStore {
             self.remove(epoch)?;
         }
         Ok(anchor)
+    }
+
+    /// Returns the format version and the result of `decode`, or `None` if the file fails its checks.
+    fn read_checked<T>(
+        &self,
+        epoch: Epoch,
+        decode: impl FnOnce(Take<&mut dyn Read>) -> T,
+    ) -> std::io::Result<Option<(u32, T)>> {
+        let file = self.disk.open_file(&get_file_name(epoch))?;
+        let header =
+            read_bytes(&*file, 0, HEADER_BYTES)?.and_then(|it| Header::from_ssz_bytes(&it).ok());
+        let Some((version, _, checksum)) = header.filter(|it| it.1 == self.genesis_block_root)
+        else {
+            return Ok(None);
+        };
+        let offsets = HEADER_BYTES as u64..file.get_length()?;
+        read_stream(&*file, offsets, checksum, |body| (version, decode(body)))
+    }
+
+    /// Reads every snapshot. Removes the torn and the damaged ones, and returns their file names.
+    pub fn remove_damaged(&self) -> Result<Vec<String>, StorageError> {
+        let (epochs, mut names) = (self.epochs.lock().clone(), Vec::new());
+        for epoch in epochs {
+            if self.read_checked(epoch, |_| ())? != Some((SNAPSHOT_FORMAT_VERSION, ())) {
+                self.remove(epoch)?;
+                names.push(get_file_name(epoch));
+            }
+        }
+        Ok(names)
     }
 
     pub fn remove(&self, epoch: Epoch) -> Result<(), StorageError> {

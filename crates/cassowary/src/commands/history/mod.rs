@@ -39,8 +39,8 @@ pub enum Command {
         #[arg(long, value_name = "PERIOD")]
         last_period: Option<Period>,
     },
-    /// Verifies exported files against the node's anchor, and stores what the node lacks, so a rerun
-    /// continues. The exit status is 1 if a file or one of its items is unusable.
+    /// Verifies exported files against the node's anchor, and stores what the node lacks or has damaged, so a
+    /// rerun continues. The exit status is 1 if a file or one of its items is unusable, or cannot be verified yet.
     Import {
         /// The data directory of a node that has joined its network and is not running.
         #[arg(long, value_name = "DIR")]
@@ -101,10 +101,23 @@ fn verify_history(data_directory: &Path) -> anyhow::Result<()> {
             report.unchecked_count
         );
     }
+    for name in &report.damaged_file_names {
+        println!("damaged or missing file: {name}");
+    }
     ensure!(
         report.failed_count == 0,
         "{} items were damaged or missing; the node fetches what is lost at its next start",
         report.failed_count
+    );
+    ensure!(
+        report.unrepaired_count == 0,
+        "{} items are still lost to earlier damage; the node fetches them at its next start",
+        report.unrepaired_count
+    );
+    ensure!(
+        report.damaged_file_names.is_empty(),
+        "{} files were damaged or missing; the node replaces them without a loss of history",
+        report.damaged_file_names.len()
     );
     Ok(())
 }

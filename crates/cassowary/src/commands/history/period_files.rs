@@ -51,11 +51,16 @@ fn export_period(
             Err(error).context("the existing file is kept; move it away to replace it")?
         }
     };
-    let Some(output) = output else { return Ok(Some((header, false))) };
-    output.into_inner()?.sync_all()?;
-    std::fs::rename(&partial_path, path)?;
+    let is_written = output.is_some();
+    if let Some(output) = output {
+        output.into_inner()?.sync_all()?;
+        std::fs::rename(&partial_path, path)?;
+    } else {
+        // A killed run, or a copy, may have left the file or its name in the page cache only.
+        File::open(path)?.sync_all()?;
+    }
     sync_parent_directory(path)?;
-    Ok(Some((header, true)))
+    Ok(Some((header, is_written)))
 }
 
 pub fn export_periods(
@@ -110,6 +115,12 @@ pub fn export_periods(
              nodes to the same directory, or run this one with --history-share 1 first"
         );
     }
+    let damaged_count = history.count_damaged_items();
+    ensure!(
+        damaged_count == 0,
+        "{damaged_count} of the node's items are damaged or missing, and the others are exported; run `history \
+         verify`, let the node fetch them, and export again"
+    );
     Ok(())
 }
 
@@ -138,7 +149,7 @@ fn open_file(path: &Path) -> Result<BufReader<File>, PeriodFileError> {
 /// Imports every intact item, and fails afterwards if any file had an error.
 pub fn import_files(history: &mut OfflineHistory, inputs: &[PathBuf]) -> anyhow::Result<()> {
     let (mut paths, mut errors) = (BTreeMap::<Period, Vec<PathBuf>>::new(), Vec::new());
-    let mut report_error = |path: &Path, error: &PeriodFileError| {
+    let mut report_error = |path: &Path, error: &dyn std::fmt::Display| {
         errors.push(format!("cannot import {}: {error}", path.display()));
         tracing::error!("{}", errors[errors.len() - 1]);
     };
@@ -179,11 +190,12 @@ pub fn import_files(history: &mut OfflineHistory, inputs: &[PathBuf]) -> anyhow:
                         );
                     }
                     if report.skipped_payload_count > 0 {
-                        tracing::warn!(
-                            "period {period}: skipped {} payloads whose records the node lacks; import them again once \
-                             it has those of this period and the next",
+                        let cause = format!(
+                            "skipped {} payloads whose records the node lacks; import them again once it has those \
+                             of this period and the next",
                             report.skipped_payload_count
                         );
+                        report_error(&path, &cause);
                     }
                 }
             }

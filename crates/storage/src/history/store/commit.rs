@@ -100,8 +100,9 @@ impl HistoryStore {
         self.invalidate_items(std::mem::take(&mut published.invalidated_items));
         published.unproven_coverage =
             self.is_anchor_unproven.then(|| Arc::new(self.staged.clone()));
-        let mut empty_coverage = HistoryCoverage::new(self.staged.options);
-        empty_coverage.shares = self.staged.shares;
+        let mut empty_coverage =
+            HistoryCoverage::new(self.staged.history_slots, self.staged.shares);
+        empty_coverage.is_at_reserve = self.staged.is_at_reserve;
         let coverage = if self.is_anchor_unproven { &empty_coverage } else { &self.staged };
         published.coverage = coverage.build_snapshot(published.coverage.get_version() + 1);
         drop(published);

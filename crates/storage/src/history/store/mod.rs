@@ -79,7 +79,7 @@ enum ItemKind {
     Roots,
 }
 
-fn get_data_file_name(file_id: u64) -> String {
+pub(super) fn get_data_file_name(file_id: u64) -> String {
     match file_id {
         RECORDS_FILE_ID => RECORDS_FILE.into(),
         _ => format!("{DATA_FILE_PREFIX}{file_id}"),

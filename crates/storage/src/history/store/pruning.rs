@@ -6,7 +6,7 @@ use cassowary_types::share::{Segment, get_segment};
 
 use super::HistoryStore;
 use crate::history::coverage::get_chunk_slots;
-use crate::history::share_policy::{Disposition, PROMISED_SEGMENT_COUNT, SharePolicy, ShareUpdate};
+use crate::history::share_policy::{Disposition, PROMISED_SEGMENT_COUNT, ShareUpdate};
 use crate::{DiskSpace, StorageError};
 
 impl HistoryStore {
@@ -24,7 +24,7 @@ impl HistoryStore {
     /// of a directory for which `RetentionOptions::apply` has not run.
     pub fn update_share(&mut self, update: ShareUpdate) -> Result<Option<DiskSpace>, StorageError> {
         let (stored, space) = (self.staged.shares, self.measure_space()?);
-        if stored == SharePolicy::default() {
+        if stored.is_unseeded() {
             return Ok(space);
         }
         let (mut policy, anchor_slot) = (stored, self.staged.get_anchor_slot());

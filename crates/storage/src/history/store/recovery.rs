@@ -7,12 +7,12 @@ use cassowary_history::CHUNKS_PER_PERIOD;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
 use cassowary_types::{Period, Root, get_period};
 
-use super::migration::{migrate_chunks, needs_migration};
+use super::migration::{has_unmigrated_payloads, migrate_chunks, needs_migration};
 use super::{HistoryStore, parse_data_file_name};
 use crate::history::manifest::{Item, ItemState, RECORDS_FILE_ID};
 use crate::history::manifest_log::ManifestLog;
 use crate::history::metadata::{COPY_COUNT, Metadata, StoredAnchor};
-use crate::history::share_policy::SharePolicy;
+use crate::history::share_policy::{Disposition, SharePolicy};
 use crate::history::snapshot::Shared;
 use crate::history::{HistoryCoverage, HistoryOptions};
 use crate::{Disk, StorageError};
@@ -33,8 +33,44 @@ impl HistoryStore {
         };
         store.migrate_payloads()?;
         store.schedule_start_payload_checks()?;
-        store.commit()?;
+        // `RetentionOptions::apply` may have freed them already.
+        let staged = &store.staged;
+        let expired_segments = Vec::from_iter(staged.get_finalized_segments().filter(|segment| {
+            staged.has_any_block(*segment)
+                && staged.classify_blocks(*segment) == Disposition::Expired
+        }));
+        match expired_segments.is_empty() {
+            true => store.commit()?,
+            false => store.remove_blocks(expired_segments)?,
+        }
         Ok(store)
+    }
+
+    /// Fails if `disk` is of another network or of an unknown format, and returns whether `open` would migrate it.
+    /// It changes nothing.
+    pub fn check_directory(
+        disk: &dyn Disk,
+        genesis_block_root: Root,
+    ) -> Result<bool, StorageError> {
+        let metadata = Metadata { genesis_block_root };
+        SharePolicy::read(disk, metadata)?;
+        let anchor = metadata.read_anchor(disk)?;
+        Ok(needs_migration(disk, anchor.as_ref())? || has_unmigrated_payloads(disk)?)
+    }
+
+    /// Opens a store that needs no migration, and applies no retention: it deletes nothing that is intact, and every
+    /// listed payload that is absent counts as damage. Also returns the stored policy.
+    pub(in crate::history) fn open_without_retention(
+        disk: Arc<dyn Disk>,
+        metadata: Metadata,
+        anchor: StoredAnchor,
+    ) -> Result<(Self, SharePolicy), StorageError> {
+        let mut store = Self::load(disk, metadata, HistoryOptions::default(), Some(anchor))?;
+        let policy = store.staged.shares;
+        store.staged.shares.is_awaiting_update = true;
+        store.schedule_start_payload_checks()?;
+        store.commit()?;
+        Ok((store, policy))
     }
 
     /// Reads the manifest and links its items. It reads no data of a whole chunk outside `block_roots`.
@@ -47,8 +83,11 @@ impl HistoryStore {
         let manifest_sequence = anchor.as_ref().and_then(|anchor| anchor.manifest_sequence);
         let (manifest_log, loaded) =
             ManifestLog::open(&*disk, metadata, manifest_sequence.unwrap_or(0))?;
-        let mut staged = HistoryCoverage::new(options);
-        staged.shares = SharePolicy::read(&*disk, metadata)?.unwrap_or_default();
+        let mut policy = SharePolicy::read(&*disk, metadata)?.unwrap_or_default();
+        if policy.is_unseeded() {
+            policy.payload_retention = options.payload_retention;
+        }
+        let mut staged = HistoryCoverage::new(options.history_slots, policy);
         staged.anchor = anchor.as_ref().map(|anchor| anchor.data.clone());
         let stored_periods = BTreeSet::from_iter(loaded.manifests.keys().copied());
         for (period, manifest) in loaded.manifests {

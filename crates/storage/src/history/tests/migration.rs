@@ -7,7 +7,7 @@
 
 use std::io::Read;
 use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::*;
 use crate::{DiskFile, FileMetadata};
@@ -191,12 +191,33 @@ fn migration_on_a_nearly_full_disk_completes_or_loses_nothing() {
     }
 }
 
+#[test]
+fn transient_read_errors_in_the_migration_lose_nothing() {
+    let disk = LimitedDisk::new(&unpack_fixture(), u64::MAX);
+    let disk = Arc::new(LimitedDisk { read_count: Some(Arc::default()), ..disk });
+    // On one thread, no read fails twice in a row.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| open_store(disk.clone())).unwrap();
+    check_answers(disk.disk.clone());
+}
+
+#[test]
+fn offline_commands_refuse_an_earlier_format_and_change_nothing() {
+    let disk = unpack_fixture();
+    let files = read_files(&disk);
+    let error = audit_history(disk.clone()).unwrap_err();
+    assert!(error.to_string().contains("release 0.5.3"), "{error}");
+    assert!(OfflineHistory::open(disk.clone()).is_err() && read_files(&disk) == files);
+}
+
 /// A `MemoryDisk` whose files have at most `capacity` bytes together. After the last write that it
 /// allows, it removes no file either, like a process that has stopped.
 #[derive(Clone, Debug)]
-struct LimitedDisk {
-    disk: Arc<MemoryDisk>,
+pub(super) struct LimitedDisk {
+    pub disk: Arc<MemoryDisk>,
     capacity: u64,
+    /// If it is set, it counts the reads, and every other one fails as after `EIO`.
+    read_count: Option<Arc<AtomicU64>>,
 }
 
 #[derive(Debug)]
@@ -210,7 +231,11 @@ fn count_bytes(disk: &MemoryDisk) -> u64 {
 impl LimitedDisk {
     fn new(disk: &MemoryDisk, free_bytes: u64) -> Self {
         let capacity = count_bytes(disk).saturating_add(free_bytes);
-        Self { disk: Arc::new(disk.copy_synced()), capacity }
+        Self { disk: Arc::new(disk.copy_synced()), capacity, read_count: None }
+    }
+
+    pub fn without_writes(disk: &MemoryDisk) -> Self {
+        Self { capacity: 0, ..Self::new(disk, 0) }
     }
 }
 
@@ -249,7 +274,10 @@ impl DiskFile for LimitedFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
-        self.0.read_at(offset, buffer)
+        match self.1.read_count.as_ref().map(|count| count.fetch_add(1, Ordering::Relaxed) % 2) {
+            Some(0) => Err(std::io::ErrorKind::InvalidData.into()),
+            _ => self.0.read_at(offset, buffer),
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {

@@ -117,7 +117,7 @@ impl TestChain {
     ) -> Result<Slot, StorageError> {
         let first_slot = self.get_block_at(first_slot).map_or(0, |block| block.header.slot);
         let anchor = self.get_anchor(slot);
-        let retention = store.get_reader().get_coverage().options.payload_retention;
+        let retention = store.get_reader().get_coverage().shares.payload_retention;
         self.put_payloads(
             store,
             first_slot.max(retention.get_first_kept_slot(anchor.get_slot()))..=slot,

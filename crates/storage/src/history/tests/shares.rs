@@ -176,7 +176,7 @@ fn payload_retention_survives_a_missing_or_damaged_retention_file() {
         apply_fault(&disk);
         let store = restart_and_prune(&disk, Default::default(), update);
         check_stored(&store, is_in_share("0.25"), |_| true);
-        assert_eq!(store.get_reader().get_coverage().options.payload_retention, Retention::All);
+        assert_eq!(store.get_reader().get_coverage().shares.payload_retention, Retention::All);
     }
 }
 
@@ -407,4 +407,49 @@ fn damaged_old_payload_ends_its_announcement_and_starts_a_search() {
     let report = build_report(&store);
     assert_eq!((&report.old_missing_segments[..], report.is_complete), (&[31][..], false));
     assert!(!report.record.announces(31) && report.record.announces(32));
+}
+
+#[test]
+fn audit_reports_every_lost_payload_until_it_is_repaired() {
+    let segment = [0, 1, 2].into_iter().find(|it| !is_in_share("0.25")(*it)).unwrap();
+    for (retention, is_required) in [(Retention::All, true), (Retention::Auto, false)] {
+        let options = RetentionOptions { payload_retention: Some(retention), ..Default::default() };
+        let disk = create_follower(options, create_update("0.25")).1;
+        disk.remove_file(&format!("payloads-{:010}.data", segment * 256)).unwrap();
+        let [first, second] = [(); 2].map(|()| audit_history(disk.clone()).unwrap());
+        assert!(first.failed_count > 100 && second.failed_count == 0, "{retention}");
+        assert_eq!(second.unrepaired_count, u64::from(is_required) * first.failed_count);
+    }
+}
+
+#[test]
+fn audit_reports_and_replaces_damaged_snapshots_and_policy_files() {
+    let disk = create_follower(Default::default(), create_update("1")).1;
+    let root = CHAIN.builder.get_config().genesis_block_root;
+    let snapshots = crate::SnapshotStore::open(disk.clone(), root).unwrap();
+    snapshots.write_snapshot(CHAIN.builder.get_anchor()).unwrap();
+    for name in ["share-0", "share-1", "retention", "snapshot-0"] {
+        assert_eq!(audit_history(disk.clone()).unwrap().damaged_file_names, [""; 0]);
+        disk.open_file(name).unwrap().write_at(60, b"damage").unwrap();
+        assert_eq!(audit_history(disk.clone()).unwrap().damaged_file_names, [name]);
+    }
+}
+
+#[test]
+fn lower_block_retention_frees_space_before_its_first_write() {
+    let create_options =
+        |retention| RetentionOptions { block_retention: Some(retention), ..set_share("0.25") };
+    let (store, disk) = create_follower(create_options(Retention::All), create_update("0"));
+    let (coverage, root) =
+        (store.get_reader().get_coverage(), CHAIN.builder.get_config().genesis_block_root);
+    let full_disk = super::migration::LimitedDisk::without_writes(&disk);
+    create_options(Retention::Slots(0)).apply(&full_disk, root, SEED).unwrap_err();
+    let (disk, bytes) = (full_disk.disk.clone(), read_file(&full_disk.disk, "data-0"));
+    for segment in [0, 1, 2, 32] {
+        let extent = get_part(&coverage, segment).blocks.get_location().unwrap().extent;
+        let middle = (extent.offset + extent.get_end_offset()) as usize / 2;
+        assert_eq!(bytes[middle..][..256] != [0; 256], is_in_share("0.25")(segment), "{segment}");
+    }
+    let store = start_node(&disk, create_options(Retention::Slots(0)));
+    check_stored(&store, is_in_share("0.25"), |_| true);
 }

@@ -190,3 +190,27 @@ fn export_adds_to_an_existing_file_and_drops_none_of_its_items() {
         Err(PeriodFileError::OtherPeriod { .. })
     ));
 }
+
+#[test]
+fn import_repairs_the_node_and_checks_the_items_that_it_has() {
+    let (store, disk) = CHAIN.create_holder(16_383);
+    let coverage = store.get_reader().get_coverage();
+    damage_item(&coverage, get_part(&coverage, 1).blocks);
+    disk.open_file("payloads-0000000512.data").unwrap().write_at(4300, b"damage").unwrap();
+    let report = import(&disk, &FILES[0]).unwrap();
+    assert_eq!((report.added.block_chunk_count, report.added.payload_count), (1, 1));
+    assert_equals_holder(&disk, 0..8191);
+
+    let (entry, offset) = find_item(&FILES[0], ItemKind::Payload);
+    let mut file = FILES[0].clone();
+    file[offset + 50] ^= 1;
+    assert!(matches!(import(&disk, &file).unwrap().errors[..], [PeriodFileError::Damaged(_)]));
+    let mut header = PeriodFileHeader::read(&mut &file[..]).unwrap();
+    let position = header.index.partition_point(|it| it.id < entry.id);
+    header.index[position] = IndexEntry::new(entry.id, &file[offset..][..entry.length as usize]);
+    let header = header.encode();
+    file[..header.len()].copy_from_slice(&header);
+    assert!(matches!(import(&disk, &file).unwrap().errors[..], [PeriodFileError::Rejected { .. }]));
+    let history = OfflineHistory::open(disk).unwrap();
+    assert!(export(&history, 0, Some(&file)).unwrap().as_ref() == Some(&FILES[0]));
+}

@@ -42,6 +42,11 @@ pub fn needs_migration(
     }
 }
 
+/// Returns whether step 3 is unfinished.
+pub fn has_unmigrated_payloads(disk: &dyn Disk) -> std::io::Result<bool> {
+    Ok(!list_slot_files(disk, payloads::FILE_PREFIX)?.is_empty())
+}
+
 fn remove_new_files(disk: &dyn Disk) -> std::io::Result<()> {
     MANIFEST_FILES.into_iter().chain([RECORDS_FILE]).try_for_each(|name| disk.remove_file(name))
 }
@@ -76,8 +81,8 @@ pub fn migrate_chunks(
         });
     if result.is_err() && needs_migration(&*disk, metadata.read_anchor(&*disk)?.as_ref())? {
         tracing::error!(
-            "cannot migrate the history, and nothing is lost; on a full disk, free a quarter of the size \
-             of history/data-0, or delete payloads with a lower --payload-retention"
+            "cannot migrate the history, and nothing is lost; on a full disk, free 600 bytes for each \
+             stored slot and 20 MB, or delete payloads with a lower --payload-retention"
         );
         let mut new_names = disk.list_files()?.into_iter().filter(|name| !old_names.contains(name));
         new_names.try_for_each(|name| disk.remove_file(&name))?;
