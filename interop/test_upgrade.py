@@ -1,4 +1,4 @@
-"""A running network upgrades to chain version 2, and one of its nodes gets the schedule late."""
+"""A running network upgrades to chain version 3, and one of its nodes gets the schedule late."""
 
 import shutil
 import socket
@@ -154,7 +154,7 @@ def test_late_node_withholds_its_head_and_continues_with_the_schedule(
     late_node = network.start_node(LATE_INDEX, network.directory)
     wait_until("the late node's head", lambda: get_head_slot(late_node) > slot)
     assert late_node.get_block_root(slot) == network.nodes[0].get_block_root(slot)
-    assert late_node.get_data("/cassowary/v1/rules")["version"] == "2"
+    assert late_node.get_data("/cassowary/v1/rules")["version"] == "3"
     assert not any(node.get_data("/cassowary/v1/peers")["bans"] for node in network.nodes.values())
 
 

@@ -30,9 +30,10 @@ pub struct GenesisParameters {
     pub ledger: Option<GenesisLedger>,
 }
 
-/// What a genesis of chain version 2 adds.
-#[derive(Clone, Debug, Default)]
+/// What a genesis of chain version 2 or later adds.
+#[derive(Clone, Debug)]
 pub struct GenesisLedger {
+    pub version: u64,
     pub parameters: Parameters,
     /// The total that is divided equally among the builders' balances.
     pub builder_funds: Gwei,
@@ -43,6 +44,19 @@ pub struct GenesisLedger {
     pub owned_counts: Option<crate::KeyCounts>,
 }
 
+impl Default for GenesisLedger {
+    fn default() -> Self {
+        Self {
+            version: LATEST_CHAIN_VERSION,
+            parameters: Parameters::DEFAULT,
+            builder_funds: 0,
+            allocations: Vec::new(),
+            owner: None,
+            owned_counts: None,
+        }
+    }
+}
+
 impl BeaconState {
     fn create_genesis_ledger(&mut self, genesis: &GenesisLedger) -> Result<(), GenesisError> {
         let amounts = genesis.allocations.iter().map(|it| it.amount).chain([genesis.builder_funds]);
@@ -51,7 +65,8 @@ impl BeaconState {
         {
             return Err(GenesisError::Supply);
         }
-        self.create_ledger(Rules::create_genesis(genesis.parameters));
+        let rules = Rules::create_genesis(genesis.parameters);
+        self.adopt_rules(Rules { version: genesis.version, ..rules });
         let counts = genesis.owned_counts.unwrap_or(self.registry.get_counts());
         let ledger = self.get_ledger_mut();
         let allocated_amount = ledger.allocate(genesis.builder_funds, &genesis.allocations);

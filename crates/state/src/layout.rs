@@ -44,6 +44,8 @@ pub const LEDGER_COLUMN_LAYOUTS: [ListLayout; LEDGER_COLUMN_COUNT] = [
     ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
     ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
 ];
+/// The column that version 3 adds.
+pub const WEIGHT_DIFFERENCES: ListLayout = ListLayout::for_column::<[i16; 2]>(MAX_LIST_LENGTH);
 pub const BLOCK_ROOTS: ListLayout =
     ListLayout { is_vector: true, ..ListLayout::for_column::<Root>(SLOTS_PER_PERIOD as usize) };
 pub const PARTICIPATION: ListLayout = ListLayout::for_column::<u64>(1 << 16);
@@ -70,9 +72,13 @@ pub fn get_column_layouts(has_ledger: bool) -> [ListLayout; COLUMN_COUNT] {
 }
 
 /// In the order of `BeaconState::iter_trees`.
-pub fn iter_column_layouts(has_ledger: bool) -> impl Iterator<Item = ListLayout> {
+pub fn iter_column_layouts(version: u32) -> impl Iterator<Item = ListLayout> {
+    let has_ledger = version >= 2;
     let ledger_layouts = has_ledger.then_some(LEDGER_COLUMN_LAYOUTS).into_iter().flatten();
-    get_column_layouts(has_ledger).into_iter().chain(ledger_layouts)
+    get_column_layouts(has_ledger)
+        .into_iter()
+        .chain(ledger_layouts)
+        .chain((version >= 3).then_some(WEIGHT_DIFFERENCES))
 }
 
 /// Returns the layouts of the validator keys and of the builder keys.

@@ -93,7 +93,9 @@ impl BeaconState {
 
     /// Yields the columns of version 1, and then those of the ledger.
     pub(crate) fn iter_trees(&self) -> impl Iterator<Item = &ChunkTree> {
-        let ledger_trees = self.ledger.iter().flat_map(|ledger| ledger.columns.as_trees());
+        let ledger_trees = self.ledger.iter().flat_map(|ledger| {
+            ledger.columns.as_trees().into_iter().chain(ledger.get_differences_tree())
+        });
         self.columns.as_trees().into_iter().chain(ledger_trees)
     }
 

@@ -6,7 +6,7 @@ use crate::merkle::{merkleize, pack_u64};
 use crate::{Epoch, Parameters, Root};
 
 /// The newest chain version that this release implements.
-pub const LATEST_CHAIN_VERSION: u64 = 2;
+pub const LATEST_CHAIN_VERSION: u64 = 3;
 
 /// The chain version and parameters in force.
 #[derive(
@@ -52,6 +52,11 @@ impl Rules {
     /// Returns whether the chain has accounts and an open registry.
     pub fn has_ledger(&self) -> bool {
         self.version >= 2
+    }
+
+    /// Returns whether the state records the weights for the majority rule, as it does from version 3 on.
+    pub fn has_recorded_weights(&self) -> bool {
+        self.version >= 3
     }
 }
 

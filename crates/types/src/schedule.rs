@@ -33,6 +33,7 @@ pub struct Allocation {
 pub struct Upgrade {
     /// The first epoch of a period.
     pub epoch: Epoch,
+    /// A chain that has a higher one keeps it.
     pub version: u64,
     /// The total that is divided equally among the builders' balances.
     #[serde(default)]
@@ -54,7 +55,7 @@ pub enum ScheduleError {
     #[error("upgrade epoch {epoch} is not after that of the previous upgrade, {previous_epoch}")]
     Order { epoch: Epoch, previous_epoch: Epoch },
     #[error(
-        "the upgrade at epoch {epoch} has version {version}, but this release upgrades to version {LATEST_CHAIN_VERSION}"
+        "the upgrade at epoch {epoch} has version {version}, but this release has versions 2 to {LATEST_CHAIN_VERSION}"
     )]
     Version { epoch: Epoch, version: u64 },
     #[error("the upgrade at epoch {epoch} is invalid: {cause}")]
@@ -92,7 +93,7 @@ impl Upgrade {
         if epoch <= previous_epoch {
             return Err(ScheduleError::Order { epoch, previous_epoch });
         }
-        if version != LATEST_CHAIN_VERSION {
+        if !(2..=LATEST_CHAIN_VERSION).contains(&version) {
             return Err(ScheduleError::Version { epoch, version });
         }
         if self.allocations.len() > MAX_ALLOCATION_COUNT {
@@ -226,7 +227,8 @@ impl Schedule {
             if !rules.has_ledger() {
                 rules.ledger_epoch = upgrade.epoch;
             }
-            (rules.version, rules.upgrade_epoch) = (upgrade.version, upgrade.epoch);
+            (rules.version, rules.upgrade_epoch) =
+                (rules.version.max(upgrade.version), upgrade.epoch);
             rules.schedule_digest = self.ids[index].digest;
         }
         rules
@@ -329,7 +331,8 @@ mod tests {
             ("256", "0", "does not start a period"),
             ("256", "300", "does not start a period"),
             ("768", "256", "is not after"),
-            ("version = 2", "version = 3", "has version 3"),
+            ("version = 2", "version = 4", "has version 4"),
+            ("version = 2", "version = 1", "has version 1"),
             ("4096", "1", "max_payload_bytes is 1"),
             ("funds = 7", "funds = 9000000000000000000", "add more than"),
             ("builder_funds", "funds", "unknown field"),

@@ -10,8 +10,8 @@ use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisLedger, GenesisParameters, KeyCounts, create_genesis};
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably, sync_parent_directory};
 use cassowary_types::{
-    Allocation, GENESIS_FILE, Gwei, KEY_HINTS_FILE, MAX_ALLOCATION_COUNT, NETWORK_FILE,
-    NetworkConfig, Parameters, SignatureScheme, read_system_time,
+    Allocation, GENESIS_FILE, Gwei, KEY_HINTS_FILE, LATEST_CHAIN_VERSION, MAX_ALLOCATION_COUNT,
+    NETWORK_FILE, NetworkConfig, Parameters, SignatureScheme, read_system_time,
 };
 
 use super::upgrade::RuleArguments;
@@ -47,9 +47,9 @@ pub struct Arguments {
     accounts: Option<usize>,
     #[command(flatten)]
     rules: RuleArguments,
-    /// Version 1 has no accounts and no parameters, and runs on release 0.5.3 too.
-    #[arg(long, value_name = "1|2", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=2))]
-    chain_version: u8,
+    /// Version 1 has no accounts and no parameters, and runs on release 0.5.3 too. Version 2 runs on release 0.6.0 too.
+    #[arg(long, value_name = "1|2|3", default_value_t = LATEST_CHAIN_VERSION, value_parser = clap::value_parser!(u64).range(1..=LATEST_CHAIN_VERSION))]
+    chain_version: u64,
     /// Adds another party's keys, from `cassowary keys generate`, after the generated ones. Repeat
     /// the option for several.
     #[arg(long = "public-keys", value_name = "FILE")]
@@ -102,6 +102,7 @@ impl Arguments {
         let fund_account =
             |key: &AccountKey| Allocation { public_key: key.public_key, amount: stake / 4 };
         Ok(GenesisLedger {
+            version: self.chain_version,
             parameters,
             builder_funds: changes.builder_funds,
             allocations: accounts.iter().map(fund_account).chain(changes.allocations).collect(),

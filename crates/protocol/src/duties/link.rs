@@ -66,7 +66,7 @@ impl SignerLink {
         if self.local.is_status_outdated(slot) {
             let (state, indices) =
                 (chain.get_head_state(), self.local.get_key_list().indices.clone());
-            let exited_indices = indices.iter().copied().filter(|index| state.has_exited(*index));
+            let exited_indices = indices.iter().copied().filter(|index| state.is_retired(*index));
             self.local.update_status(slot, get_source_epoch(chain, slot), exited_indices);
         }
     }

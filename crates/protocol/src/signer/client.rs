@@ -206,7 +206,7 @@ impl SignerClient {
         connection.last_report = Some((inputs, now));
         if last_inputs.is_none_or(|(last_slot, ..)| last_slot != slot) {
             let (state, indices) = (chain.get_head_state(), self.key_list.indices.iter());
-            self.exited_count = indices.filter(|index| state.has_exited(**index)).count();
+            self.exited_count = indices.filter(|index| state.is_retired(**index)).count();
         }
         self.update_recent_blocks(chain, slot);
         self.send_message(NodeMessage::Report(NodeReport {

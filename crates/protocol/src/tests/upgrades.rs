@@ -111,7 +111,7 @@ fn late_node_drops_only_the_blocks_of_its_old_rules() {
     drop(node);
     let node = open_node(new.get_config(), &disk, UPGRADE_SLOT + 130, 0).unwrap();
     assert_eq!(node.get_chain().get_head().root, new.get_head_root());
-    assert_eq!(node.get_chain().get_finalized_anchor().state.get_version(), 2);
+    assert_eq!(node.get_chain().get_finalized_anchor().state.get_version(), 3);
     drop(node);
     let error = open_node(old.get_config(), &disk, UPGRADE_SLOT + 130, 0).err().unwrap();
     assert!(matches!(error, ProtocolError::OtherSchedule(_)), "{error}");

@@ -2,8 +2,8 @@
 
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{
-    Allocation, Epoch, Gwei, NetworkConfig, Parameters, Root, Schedule, SecretKey, SignatureScheme,
-    Upgrade,
+    Allocation, Epoch, Gwei, LATEST_CHAIN_VERSION, NetworkConfig, Parameters, Root, Schedule,
+    SecretKey, SignatureScheme, Upgrade,
 };
 use rayon::prelude::*;
 
@@ -39,10 +39,12 @@ pub struct GenesisOptions {
     pub has_uneven_balances: bool,
     pub genesis_time: u64,
     pub slot_duration_ms: u64,
-    /// `Some` starts at chain version 2, where account 0 owns all validators and builders, and the
+    /// `Some` starts at `ledger_version`, where account 0 owns all validators and builders, and the
     /// builders share 1% of the stake.
     pub parameters: Option<Parameters>,
-    /// The accounts of a genesis at version 2. Each has a quarter of the stake.
+    /// The chain version of a genesis with `parameters`, and of `derive_upgrade`.
+    pub ledger_version: u64,
+    /// The accounts of a genesis with `parameters`. Each has a quarter of the stake.
     pub account_count: usize,
     pub schedule: Schedule,
 }
@@ -58,6 +60,7 @@ impl Default for GenesisOptions {
             genesis_time: 0,
             slot_duration_ms: 12_000,
             parameters: None,
+            ledger_version: LATEST_CHAIN_VERSION,
             account_count: 2,
             schedule: Schedule::default(),
         }
@@ -75,7 +78,7 @@ impl GenesisOptions {
         multiplier * 32 * GWEI_PER_INCREMENT
     }
 
-    /// Returns the funds that a genesis at version 2 has. An `Upgrade` can allocate the same.
+    /// Returns the funds that a genesis with `parameters` has. An `Upgrade` can allocate the same.
     pub fn derive_ledger(&self) -> GenesisLedger {
         let stake: Gwei = (0..self.validator_count as u64).map(|it| self.derive_balance(it)).sum();
         let create_allocation = |index| {
@@ -87,6 +90,7 @@ impl GenesisOptions {
         };
         let allocations = Vec::from_iter((0..self.account_count as u64).map(create_allocation));
         GenesisLedger {
+            version: self.ledger_version,
             parameters: self.parameters.unwrap_or_default(),
             builder_funds: stake / 100,
             owner: allocations.first().map(|allocation| allocation.public_key),
@@ -97,8 +101,8 @@ impl GenesisOptions {
 
     /// Returns an upgrade at `epoch` that allocates the funds of `derive_ledger`.
     pub fn derive_upgrade(&self, epoch: Epoch) -> Upgrade {
-        let GenesisLedger { builder_funds, allocations, .. } = self.derive_ledger();
-        Upgrade { builder_funds, allocations, ..Upgrade::new(epoch) }
+        let GenesisLedger { version, builder_funds, allocations, .. } = self.derive_ledger();
+        Upgrade { version, builder_funds, allocations, ..Upgrade::new(epoch) }
     }
 
     /// Returns the network's configuration and genesis anchor.

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use cassowary_types::{Encode, PublicKey, Role, Root};
 
 use super::sections::{Format, SectionReader, open_slice, read_section_part, write_section};
-use super::{LEDGER_FORMAT_VERSION, ListContents, Lists, StateHead};
+use super::{LATEST_FORMAT_VERSION, ListContents, Lists, StateHead};
 use crate::column::{CHUNK_BYTES, ChunkTree, is_all_zero};
 use crate::layout::*;
+use crate::ledger::LedgerFields;
 use crate::state::compute_summaries_root;
 use crate::{BeaconState, EncodingError, KeyCounts, KeyList, Registry};
 
-const STATE_FORMAT: Format = Format { magic: *b"CASSTATE", version: LEDGER_FORMAT_VERSION };
+const STATE_FORMAT: Format = Format { magic: *b"CASSTATE", version: LATEST_FORMAT_VERSION };
 /// The positions in `Lists::columns` of a column with an item for each validator, and for each builder.
 const VALIDATOR_COLUMN: usize = 1;
 const BUILDER_COLUMN: usize = COLUMN_COUNT + LEDGER_COLUMN_COUNT - 1;
@@ -120,7 +121,7 @@ impl BeaconState {
             }
             Part::LedgerFields => {
                 if let Some(ledger) = &self.ledger {
-                    write_section(output, |output| ledger.fields.ssz_append(output));
+                    ledger.fields.write_sections(output);
                 }
             }
             Part::KeyBytes(byte_count) => (byte_count as u32).ssz_append(output),
@@ -247,15 +248,14 @@ fn read_sections(
     known_validator_count: usize,
 ) -> Result<Sections, EncodingError> {
     let (version, mut reader) = STATE_FORMAT.read_header(input)?;
-    let has_ledger = version == LEDGER_FORMAT_VERSION;
     let registry_root: Root = reader.read_ssz("genesis_validators_root")?;
     let fields = reader.read_ssz("state fields")?;
     let summaries = reader.read_ssz("historical_summaries")?;
-    let columns = iter_column_layouts(has_ledger).map(|layout| read_column(&mut reader, layout));
+    let columns = iter_column_layouts(version).map(|layout| read_column(&mut reader, layout));
     let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
-    let ledger = has_ledger.then(|| reader.read_ssz("ledger fields")).transpose()?;
+    let ledger = LedgerFields::read_sections(&mut reader, version)?;
     let mut account_keys = KeyList::default();
-    if has_ledger {
+    if ledger.is_some() {
         let section = open_key_section(&mut reader)?;
         visit_key_parts(section, |bytes| account_keys.extend(decode_keys(bytes)))?;
     }

@@ -56,6 +56,7 @@ impl BeaconState {
             })
             && columns.accounts.len() == account_count
             && columns.stakes.len() == validators
+            && ledger.get_differences_tree().is_none_or(|tree| tree.len() == validators)
             && [columns.builder_balances.len(), columns.builder_exit_epochs.len()] == [builders; 2]
             && has_valid_owners(&columns.validator_owners, validators)
             && has_valid_owners(&columns.builder_owners, builders)

@@ -25,13 +25,14 @@ impl BeaconState {
         if let Some(base) = base {
             let mut columns = Vec::from_iter(self.iter_trees().cloned());
             combine_columns(&mut columns, base, u64::wrapping_sub);
-            let (trees, ledger_trees) = split_columns(columns);
+            let (trees, ledger_trees, differences) = split_columns(columns);
             difference.columns = Columns::from_trees(trees);
             if let Some((ledger, trees)) = difference.ledger.as_mut().zip(ledger_trees) {
                 let base_count = base.ledger.as_ref().map_or(0, |it| it.account_keys.len());
                 let new_keys = ledger.account_keys.iter_from(base_count).copied().collect();
                 ledger.account_keys = Hashed::new(new_keys);
                 ledger.columns = LedgerColumns::from_trees(trees);
+                differences.into_iter().for_each(|tree| ledger.recorded_weights = tree.into());
             }
         }
         difference.encode_omitting_keys(self.registry.get_counts())

@@ -10,23 +10,24 @@ mod difference;
 mod pieces;
 pub mod sections;
 
+use std::io::Read;
 use std::sync::Arc;
 
 use cassowary_types::merkle::merkleize;
-use cassowary_types::{PeriodSummary, Root};
+use cassowary_types::{Encode, LATEST_CHAIN_VERSION, PeriodSummary, Root};
 
 pub(crate) use compact::Part;
 pub use pieces::{StateAssembler, StateManifest, VerifiedPiece};
 
+use self::sections::{SectionReader, write_section};
 use crate::column::ChunkTree;
 use crate::fields::{Columns, FixedFields, merkleize_fields};
 use crate::hashed::Hashed;
 use crate::layout::{COLUMN_COUNT, LEDGER_COLUMN_COUNT};
-use crate::ledger::{LEDGER_DEPTH, Ledger, LedgerColumns, LedgerFields};
+use crate::ledger::{LEDGER_DEPTH, Ledger, LedgerColumns, LedgerFields, RecordedWeights};
 use crate::{BeaconState, EncodingError, KeyList, Registry};
 
-/// The format version of a state with a ledger.
-const LEDGER_FORMAT_VERSION: u32 = 2;
+const LATEST_FORMAT_VERSION: u32 = LATEST_CHAIN_VERSION as u32;
 
 /// The fields outside the large lists.
 #[derive(Clone, Debug)]
@@ -46,17 +47,54 @@ struct Lists<Column, Summaries, Keys> {
 type ListContents = Lists<ChunkTree, Vec<PeriodSummary>, KeyList>;
 type ListRoots = Lists<Root, Root, Root>;
 
-fn split_columns<T>(mut columns: Vec<T>) -> ([T; COLUMN_COUNT], Option<[T; LEDGER_COLUMN_COUNT]>) {
+/// Returns the columns that versions 1, 2 and 3 add.
+fn split_columns<T>(
+    mut columns: Vec<T>,
+) -> ([T; COLUMN_COUNT], Option<[T; LEDGER_COLUMN_COUNT]>, Option<T>) {
+    let has_differences = columns.len() > COLUMN_COUNT + LEDGER_COLUMN_COUNT;
+    let differences = columns.pop_if(|_| has_differences);
     let ledger_columns = columns.split_off(COLUMN_COUNT).try_into().ok();
     let columns = columns.try_into().unwrap_or_else(|_| unreachable!("split_off sets the length"));
-    (columns, ledger_columns)
+    (columns, ledger_columns, differences)
+}
+
+impl LedgerFields {
+    fn write_sections(&self, output: &mut Vec<u8>) {
+        write_section(output, |output| self.ssz_append(output));
+        if self.rules.has_recorded_weights() {
+            write_section(output, |output| self.record_epochs.ssz_append(output));
+        }
+    }
+
+    /// Returns `None` for `version` 1.
+    fn read_sections(
+        reader: &mut SectionReader<impl Read>,
+        version: u32,
+    ) -> Result<Option<Self>, EncodingError> {
+        if version == 1 {
+            return Ok(None);
+        }
+        let mut fields: Self = reader.read_ssz("ledger fields")?;
+        if fields.rules.version != u64::from(version) {
+            return Err(EncodingError::Malformed("ledger fields: not of the format's version"));
+        }
+        if fields.rules.has_recorded_weights() {
+            fields.record_epochs = reader.read_ssz("record epochs")?;
+        }
+        Ok(Some(fields))
+    }
 }
 
 impl StateHead {
     fn compute_state_root(&self, roots: ListRoots, registry_root: Root) -> Root {
-        let (column_roots, ledger_roots) = split_columns(roots.columns);
+        let (column_roots, ledger_roots, differences_root) = split_columns(roots.columns);
         let field_root = self.ledger.as_ref().zip(ledger_roots).map(|(ledger, ledger_roots)| {
-            let leaves = ledger.get_leaves(roots.account_keys, ledger_roots, registry_root);
+            let leaves = ledger.get_leaves(
+                roots.account_keys,
+                ledger_roots,
+                registry_root,
+                differences_root,
+            );
             merkleize(&leaves, LEDGER_DEPTH)
         });
         let field_root = field_root.unwrap_or(registry_root);
@@ -76,12 +114,14 @@ impl StateHead {
         lists: ListContents,
         registry: Arc<Registry>,
     ) -> Result<BeaconState, EncodingError> {
-        let (trees, ledger_trees) = split_columns(lists.columns);
+        let (trees, ledger_trees, differences) = split_columns(lists.columns);
         let mut state =
             BeaconState::new(self.fields, Columns::from_trees(trees), lists.summaries, registry);
         state.ledger = self.ledger.zip(ledger_trees).map(|(fields, trees)| {
             let account_keys = Hashed::new(lists.account_keys);
-            Box::new(Ledger { fields, account_keys, columns: LedgerColumns::from_trees(trees) })
+            let columns = LedgerColumns::from_trees(trees);
+            let recorded_weights = differences.map_or_else(|| RecordedWeights::new(0), Into::into);
+            Box::new(Ledger { fields, account_keys, columns, recorded_weights })
         });
         if !state.is_consistent() {
             return Err(EncodingError::Malformed("state: inconsistent lengths or indices"));
@@ -93,6 +133,6 @@ impl StateHead {
 
 impl BeaconState {
     fn get_format_version(&self) -> u32 {
-        if self.ledger.is_some() { LEDGER_FORMAT_VERSION } else { 1 }
+        self.get_version() as u32
     }
 }

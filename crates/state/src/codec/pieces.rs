@@ -12,14 +12,15 @@ use cassowary_types::{Decode, Encode, PeriodSummary, Role, Root};
 use ssz_derive::{Decode, Encode};
 
 use super::sections::{Format, open_slice, write_section};
-use super::{LEDGER_FORMAT_VERSION, Lists, StateHead};
+use super::{LATEST_FORMAT_VERSION, Lists, StateHead};
 use crate::column::{CHUNK_BYTES, ChunkTree};
 use crate::layout::*;
+use crate::ledger::LedgerFields;
 use crate::{
     BeaconState, EncodingError, KeyCounts, KeyList, MAX_MANIFEST_BYTES, PieceError, Registry,
 };
 
-const MANIFEST_FORMAT: Format = Format { magic: *b"CASMANIF", version: LEDGER_FORMAT_VERSION };
+const MANIFEST_FORMAT: Format = Format { magic: *b"CASMANIF", version: LATEST_FORMAT_VERSION };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ListId {
@@ -30,9 +31,9 @@ enum ListId {
     AccountKeys,
 }
 
-fn list_layouts(has_ledger: bool) -> Vec<(ListId, ListLayout)> {
-    let mut layouts =
-        Vec::from_iter((0..).map(ListId::Column).zip(iter_column_layouts(has_ledger)));
+fn list_layouts(version: u32) -> Vec<(ListId, ListLayout)> {
+    let has_ledger = version >= 2;
+    let mut layouts = Vec::from_iter((0..).map(ListId::Column).zip(iter_column_layouts(version)));
     let [validator_keys, builder_keys] = get_registry_layouts(has_ledger);
     layouts.push((ListId::Summaries, SUMMARIES));
     layouts.push((ListId::Keys(Role::Validator), validator_keys));
@@ -91,7 +92,7 @@ impl BeaconState {
     }
 
     fn iter_lists(&self) -> impl Iterator<Item = ItemRange> {
-        list_layouts(self.ledger.is_some()).into_iter().map(|(list, layout)| {
+        list_layouts(self.get_format_version()).into_iter().map(|(list, layout)| {
             let length = match self.get_list(list) {
                 ListView::Column(tree) => tree.len(),
                 ListView::Summaries(summaries) => summaries.len(),
@@ -107,7 +108,7 @@ impl BeaconState {
         Format { version: self.get_format_version(), ..MANIFEST_FORMAT }.write_header(&mut output);
         write_section(&mut output, |output| self.fields.ssz_append(output));
         if let Some(ledger) = &self.ledger {
-            write_section(&mut output, |output| ledger.fields.ssz_append(output));
+            ledger.fields.write_sections(&mut output);
         }
         for range in self.iter_lists() {
             let length = range.items.len() as u32;
@@ -171,16 +172,15 @@ impl StateManifest {
             return Err(EncodingError::Malformed("manifest: exceeds MAX_MANIFEST_BYTES").into());
         }
         let (version, mut reader) = MANIFEST_FORMAT.read_header(open_slice(bytes))?;
-        let has_ledger = version == LEDGER_FORMAT_VERSION;
         let head = StateHead {
             fields: reader.read_ssz("state fields")?,
-            ledger: has_ledger.then(|| reader.read_ssz("ledger fields")).transpose()?,
+            ledger: LedgerFields::read_sections(&mut reader, version)?,
         };
         let (mut lists, mut pieces) = (Vec::new(), Vec::new());
         let mut roots =
             Lists { columns: Vec::new(), summaries: Root::ZERO, account_keys: Root::ZERO };
         let (mut validators_root, mut builders_root) = (Root::ZERO, Root::ZERO);
-        for (list, layout) in list_layouts(has_ledger) {
+        for (list, layout) in list_layouts(version) {
             let ListEntry { length, piece_roots } = reader.read_ssz("list entry")?;
             let length = length as usize;
             let piece_count = length.div_ceil(layout.get_piece_items());

@@ -321,6 +321,12 @@ impl<T: Pod + PartialEq> Column<T> {
 
     /// Yields the index and value of each nonzero item.
     pub fn iter_nonzero(&self) -> impl Iterator<Item = (usize, T)> {
-        self.iter().enumerate().filter(|(_, item)| *item != T::zeroed())
+        let chunks = self.tree.contents.chunks.iter().enumerate();
+        (chunks.filter(|(_, chunk)| !chunk.is_shared_with(&ZERO_CHUNK)))
+            .flat_map(|(chunk_index, _)| {
+                let (items, start) = (self.get_chunk(chunk_index), chunk_index * Self::CHUNK_ITEMS);
+                (0..items.len()).map(move |offset| (start + offset, items[offset]))
+            })
+            .filter(|(_, item)| *item != T::zeroed())
     }
 }

@@ -1,8 +1,10 @@
-//! What chain version 2 adds to the state, all of it under field 1.
+//! What chain versions 2 and 3 add to the state, all of it under field 1.
 
 mod accessors;
+mod recorded_weights;
 mod supply;
 
+use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::pack_u64;
 use cassowary_types::*;
 use ssz_derive::{Decode, Encode};
@@ -10,20 +12,21 @@ use tree_hash_derive::TreeHash;
 use typenum::{U32, U128};
 
 pub use self::accessors::{Builder, PendingDeposit};
+pub use self::recorded_weights::{RecordEpochs, RecordedWeights, WeightChange};
 pub use self::supply::Supply;
 use crate::column::{ChunkTree, Column};
 use crate::hashed::Hashed;
 use crate::layout::{LEDGER_COLUMN_COUNT, LEDGER_KEYS};
 use crate::{BeaconState, KeyList};
 
-/// The account keys, the columns, the registry and the four `LedgerFields`.
-pub const LEDGER_LEAF_COUNT: usize = LEDGER_COLUMN_COUNT + 6;
+/// The account keys, the columns, the registry, four `LedgerFields` and the recorded weights.
+pub const LEDGER_LEAF_COUNT: usize = LEDGER_COLUMN_COUNT + 7;
 pub const LEDGER_DEPTH: usize = 4;
 /// The item of `validator_owners` and `builder_owners` for a key of version 1 that has named no
 /// owner. Any other item is an account index plus 1.
 pub const NO_OWNER: u32 = 0;
 
-/// The weights of one epoch, for the majority rule.
+/// The weights of one epoch, for the majority rule of version 2.
 #[derive(Clone, Copy, Debug, Default, Encode, Decode, TreeHash)]
 pub struct WeightRecord {
     pub active_increments: u64,
@@ -98,6 +101,9 @@ pub struct LedgerFields {
     pub active_increments: u64,
     pub counters: Hashed<Counters>,
     pub escrow: Hashed<Escrow>,
+    /// Version 3 encodes them in a section of their own.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub record_epochs: RecordEpochs,
 }
 
 /// An item of `accounts`.
@@ -209,6 +215,7 @@ pub struct Ledger {
     pub fields: LedgerFields,
     pub account_keys: Hashed<KeyList>,
     pub columns: LedgerColumns,
+    pub recorded_weights: RecordedWeights,
 }
 
 impl LedgerFields {
@@ -222,6 +229,7 @@ impl LedgerFields {
         account_keys_root: Root,
         column_roots: [Root; LEDGER_COLUMN_COUNT],
         registry_root: Root,
+        differences_root: Option<Root>,
     ) -> [Root; LEDGER_LEAF_COUNT] {
         let mut leaves = [account_keys_root; LEDGER_LEAF_COUNT];
         leaves[1..=LEDGER_COLUMN_COUNT].copy_from_slice(&column_roots);
@@ -231,6 +239,8 @@ impl LedgerFields {
             pack_u64(self.active_increments),
             self.counters.get_root(),
             self.escrow.get_root(),
+            differences_root
+                .map_or(Root::ZERO, |root| hash_pair(root, self.record_epochs.tree_hash_root())),
         ]);
         leaves
     }
@@ -244,7 +254,13 @@ impl Ledger {
     pub fn compute_leaves(&self, registry_root: Root) -> [Root; LEDGER_LEAF_COUNT] {
         let keys_root = self.account_keys.get_root_with(|keys| keys.compute_root(LEDGER_KEYS));
         let column_roots = self.columns.as_trees().map(ChunkTree::get_root);
-        self.fields.get_leaves(keys_root, column_roots, registry_root)
+        let differences_root = self.get_differences_tree().map(ChunkTree::get_root);
+        self.fields.get_leaves(keys_root, column_roots, registry_root, differences_root)
+    }
+
+    /// Returns `None` before version 3.
+    pub fn get_differences_tree(&self) -> Option<&ChunkTree> {
+        self.fields.rules.has_recorded_weights().then_some(&self.recorded_weights.differences.tree)
     }
 
     /// Returns the index of the account of `key`, which starts with a zero balance if it is new.

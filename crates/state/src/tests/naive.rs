@@ -9,7 +9,7 @@ use typenum::{U3, U4, U64, U4096, U8192, U65536, U1048576, U2147483648, U1717986
 
 use super::*;
 use crate::fields::{EpochSeed, FlagWeights, PendingRewards, SeatIndices};
-use crate::ledger::{Counters, Escrow};
+use crate::ledger::{Counters, Escrow, RecordEpochs};
 use crate::participation::FLAG_COUNT;
 use crate::selection::{Purpose, Sampler};
 use crate::{BeaconState, process_slots};
@@ -40,6 +40,13 @@ struct PlainLedger {
     active_increments: u64,
     counters: Counters,
     escrow: Escrow,
+    recorded_weights: Root,
+}
+
+#[derive(TreeHash)]
+struct PlainRecordedWeights {
+    differences: VariableList<u32, U2147483648>,
+    epochs: RecordEpochs,
 }
 
 /// The state as `docs/chain.md` defines it.
@@ -119,6 +126,16 @@ pub(super) fn compute_plain_root(state: &BeaconState) -> Root {
         active_increments: fields.active_increments,
         counters: (*fields.counters).clone(),
         escrow: (*fields.escrow).clone(),
+        recorded_weights: match fields.rules.has_recorded_weights() {
+            true => PlainRecordedWeights {
+                differences: collect_list(
+                    ledger.recorded_weights.differences.iter().map(bytemuck::cast),
+                ),
+                epochs: fields.record_epochs,
+            }
+            .tree_hash_root(),
+            false => Root::ZERO,
+        },
     };
     compute_plain_root_with::<U2147483648>(state, plain_ledger.tree_hash_root())
 }

@@ -1,4 +1,4 @@
-//! The activation and exit queues of version 2, each limited by weight. See `journal/churn.md`.
+//! The activation and exit queues, each limited by weight. See `journal/churn.md`.
 
 use cassowary_types::{Gwei, get_epoch};
 
@@ -17,7 +17,13 @@ impl BeaconState {
         let finality_delay = self.get_epoch() - self.fields.finalized_checkpoint.epoch;
         let is_finality_recent = finality_delay <= MAX_FINALITY_DELAY;
         let mut has_weight_change = false;
-        if is_finality_recent {
+        if self.get_rules().has_recorded_weights() {
+            self.record_weights();
+            // The rule of version 2 does not count a vote without weight.
+            if is_finality_recent && !self.uses_checkpoint_weights() {
+                has_weight_change = self.advance_exit_queue(self.get_churn_limit());
+            }
+        } else if is_finality_recent {
             has_weight_change = self.schedule_exits();
         }
         // The post-state of a block thus has the key of every validator that its children can name.
@@ -25,10 +31,16 @@ impl BeaconState {
         {
             self.schedule_activations();
         }
-        has_weight_change
-            | self.follow_balances(is_finality_recent, stable_chunks)
+        has_weight_change |= self.follow_balances(is_finality_recent, stable_chunks)
             | self.process_exits()
-            | self.process_activations()
+            | self.process_activations();
+        self.get_ledger_mut().recorded_weights.update_changes();
+        has_weight_change
+    }
+
+    /// Returns the end of the exit requests that can be served. The last active validator stays.
+    pub(super) fn get_exit_queue_end(&self) -> usize {
+        self.columns.exit_indices.len().min(self.get_activated_count() - 1)
     }
 
     /// Returns the increments that each queue may move in one epoch.
@@ -54,15 +66,13 @@ impl BeaconState {
         (limit, limit.saturating_sub(finalized_weight.saturating_sub(remaining_weight)))
     }
 
-    /// Gives the oldest exit requests their epoch. Returns whether a weight changed.
+    /// Gives the oldest exit requests their epoch in version 2. Returns whether a weight changed.
     fn schedule_exits(&mut self) -> bool {
         let exit_epoch = (self.get_epoch() + EXIT_DELAY_EPOCHS) as u32;
         let mut credit = self.get_ledger().fields.counters.exit_credit + self.get_churn_limit();
         let (allowance_limit, mut allowance) = self.compute_exit_allowance();
-        // The last active validator stays.
-        let end_position = self.columns.exit_indices.len().min(self.get_activated_count() - 1);
         let (mut saved_credit, mut has_weight_change) = (0, false);
-        for position in self.columns.exit_epochs.len()..end_position {
+        for position in self.columns.exit_epochs.len()..self.get_exit_queue_end() {
             let index = self.columns.exit_indices.get(position) as usize;
             let weight = self.get_increments(index);
             if weight <= credit.min(allowance) {
@@ -73,7 +83,7 @@ impl BeaconState {
             saved_credit = credit.min(weight);
             // A validator that no allowance can cover sheds its weight in steps.
             if weight > allowance_limit && credit >= allowance && allowance > 0 {
-                self.columns.effective_balances.set(index, (weight - allowance) as u16);
+                self.set_weight(index, (weight - allowance) as u16);
                 (saved_credit, has_weight_change) = (saved_credit - allowance, true);
             }
             break;
@@ -110,7 +120,7 @@ impl BeaconState {
             self.get_activated_count()..self.count_activations_until(self.get_epoch() + 1);
         for index in indices.clone() {
             let stake = self.get_ledger().columns.stakes.get(index);
-            self.columns.effective_balances.set(index, stake);
+            self.set_weight(index, stake);
         }
         !indices.is_empty()
     }
@@ -162,7 +172,7 @@ impl BeaconState {
         }
         let mut ejected_indices = Vec::new();
         for &(index, old_weight, weight) in &changes {
-            self.columns.effective_balances.set(index, weight);
+            self.set_weight(index, weight);
             if weight > old_weight {
                 self.get_counters_mut().recovered_increments += u64::from(weight - old_weight);
             } else if weight <= EJECTION_INCREMENTS {

@@ -104,5 +104,8 @@ impl BeaconState {
         self.columns.effective_balances.push(0);
         self.columns.validator_flags.push(0);
         self.columns.inactivity_scores.push(0);
+        if self.get_rules().has_recorded_weights() {
+            self.get_ledger_mut().recorded_weights.differences.push([0; 2]);
+        }
     }
 }

@@ -59,8 +59,9 @@ impl BeaconState {
         config: &NetworkConfig,
         proof_check: ProofCheck,
     ) -> Result<(), StateError> {
+        let block_deltas = self.take_pending_rewards();
         self.process_finality();
-        let stable_chunks = self.process_rewards()?;
+        let stable_chunks = self.process_rewards(&block_deltas)?;
         let has_weight_change = match self.ledger {
             Some(_) => self.process_ledger(config, proof_check, &stable_chunks),
             None => self.update_effective_balances(&stable_chunks) | self.process_exits(),
@@ -96,7 +97,7 @@ impl BeaconState {
         Ok(())
     }
 
-    /// Runs the steps of version 2. Returns whether an effective balance changed.
+    /// Runs the ledger's steps. Returns whether an effective balance changed.
     fn process_ledger(
         &mut self,
         config: &NetworkConfig,
@@ -132,7 +133,7 @@ impl BeaconState {
             {
                 ejected_indices.push(index);
             }
-            self.columns.effective_balances.set(index, weight);
+            self.set_weight(index, weight);
         }
         self.process_ejections(&ejected_indices);
         !changes.is_empty()
@@ -145,7 +146,7 @@ impl BeaconState {
         for position in positions.clone() {
             let index = self.columns.exit_indices.get(position) as usize;
             self.add_validator_flags(index, EXITED);
-            self.columns.effective_balances.set(index, 0);
+            self.set_weight(index, 0);
         }
         !positions.is_empty()
     }

@@ -68,6 +68,13 @@ impl BeaconState {
         (index as usize) < flags.len() && flags.get(index as usize) & EXITED != 0
     }
 
+    /// Returns whether validator `index` has exited, and has no seat in the current or the next sync committee. Light
+    /// clients need those seats' signatures.
+    pub fn is_retired(&self, index: ValidatorIndex) -> bool {
+        let committees = [&self.fields.current_sync_indices, &self.fields.next_sync_indices];
+        self.has_exited(index) && !committees.iter().any(|seats| seats.contains(&index))
+    }
+
     /// Yields the validators that have exited by the state's epoch.
     pub fn iter_exited_indices(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.columns.exit_indices.iter().take(self.fields.epoch_seeds[1].exited_count as usize)

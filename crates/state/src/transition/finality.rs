@@ -64,7 +64,7 @@ impl BeaconState {
 
     pub(super) fn process_finality(&mut self) {
         let finality = self.compute_finality();
-        if self.ledger.is_some() {
+        if self.uses_checkpoint_weights() {
             self.record_checkpoint_weights(&finality);
         }
         let fields = &mut self.fields;

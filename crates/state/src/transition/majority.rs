@@ -1,85 +1,65 @@
-//! The majority rule of version 2: an epoch justifies or leaks only if the voters for its target had
-//! most of the weight at the finalized checkpoint. See `journal/majority-rule.md`.
+//! The majority rule: an epoch justifies or leaks only if the voters for its target have most of the weights that any
+//! other branch can be measured by. See `journal/majority-rule.md`.
 
-use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Epoch, Slot};
+use cassowary_types::Epoch;
 
-use super::finality::Finality;
 use crate::BeaconState;
-use crate::ledger::WeightRecord;
+use crate::ledger::{RecordEpochs, RecordedWeights, WeightChange};
 use crate::participation::TARGET_FLAG;
 
 impl BeaconState {
-    pub(super) fn get_weight_record(&self) -> WeightRecord {
-        WeightRecord {
-            active_increments: self.get_total_weight(),
-            activated_count: self.get_activated_count() as u64,
-            recovered_increments: self.get_ledger().fields.counters.recovered_increments,
-        }
+    /// Starts version 3 with two sets that equal the current weights.
+    pub(super) fn start_recording_weights(&mut self) {
+        let (epoch, validator_count) = (self.get_epoch(), self.get_validator_count());
+        let ledger = self.get_ledger_mut();
+        ledger.fields.record_epochs = RecordEpochs { start_epoch: epoch, newer_epoch: epoch };
+        ledger.recorded_weights = RecordedWeights::new(validator_count);
     }
 
-    /// Returns an upper bound of the weight that validators have gained since the finalized checkpoint.
-    pub(super) fn compute_added_weight(&self) -> u64 {
-        let counters = &self.get_ledger().fields.counters;
-        let finalized = counters.checkpoint_weights.finalized;
-        let new_indices = finalized.activated_count as usize..self.get_activated_count();
-        let new_weight: u64 = new_indices.map(|index| self.get_increments(index)).sum();
-        new_weight + counters.recovered_increments - finalized.recovered_increments
+    /// Returns whether the rule of version 2 applies. It does until a checkpoint of version 3 is finalized, since
+    /// branches that have forked before the upgrade record different weights.
+    pub(super) fn uses_checkpoint_weights(&self) -> bool {
+        self.ledger.as_ref().is_some_and(|ledger| {
+            !ledger.fields.rules.has_recorded_weights()
+                || self.fields.finalized_checkpoint.epoch < ledger.fields.record_epochs.start_epoch
+        })
     }
 
-    /// Returns whether voters for the target of `epoch`, whose weight is `target_weight`, are a majority.
-    /// None counts with more than it has now, or had at the finalized checkpoint. True in version 1.
+    /// Returns whether the voters for the target of `epoch`, whose weight is `target_weight`, are a majority. True
+    /// in version 1.
     pub(super) fn has_majority(&self, epoch: Epoch, target_weight: u64) -> bool {
-        let Some(ledger) = &self.ledger else { return true };
-        let counters = &ledger.fields.counters;
-        let finalized = counters.checkpoint_weights.finalized;
-        let threshold = finalized.active_increments * ledger.get_parameters().majority_percent;
-        let is_majority_without =
-            |excluded_weight| target_weight.saturating_sub(excluded_weight) * 100 > threshold;
-        let recovered_weight = counters.recovered_increments - finalized.recovered_increments;
+        (!self.uses_checkpoint_weights() || self.has_checkpoint_majority(epoch, target_weight))
+            && (!self.get_rules().has_recorded_weights()
+                || (0..2).all(|set_index| self.has_set_majority(set_index, epoch, target_weight)))
+    }
+
+    fn has_set_majority(&self, set_index: usize, epoch: Epoch, target_weight: u64) -> bool {
+        let ledger = self.get_ledger();
+        let RecordedWeights { differences, changes } = &ledger.recorded_weights;
+        let WeightChange { removed, added } = changes[set_index];
+        let total_weight = (self.get_total_weight() + removed).saturating_sub(added);
+        let threshold = total_weight * ledger.get_parameters().majority_percent;
+        let is_majority = |weight: u64| weight * 100 > threshold;
+        let compute_weight = || {
+            let masks = self.expand_unslashed_flags(epoch).expect("epoch has participation flags");
+            let has_voted = |index| masks.get(index).is_some_and(|it| it >> TARGET_FLAG & 1 == 1);
+            let voters = differences.iter_nonzero().filter(|(index, _)| has_voted(*index));
+            target_weight.saturating_add_signed(voters.map(|it| i64::from(it.1[set_index])).sum())
+        };
         // The two bounds decide nearly always, and need no committee.
-        is_majority_without(recovered_weight)
-            && (is_majority_without(self.compute_added_weight())
-                || is_majority_without(
-                    recovered_weight + self.sum_new_target_voters(epoch, finalized.activated_count),
-                ))
+        is_majority(target_weight.saturating_sub(added))
+            || (is_majority(target_weight + removed) && is_majority(compute_weight()))
     }
 
-    /// Returns the weight of the unslashed voters for the target of `epoch` from `first_index` on.
-    fn sum_new_target_voters(&self, epoch: Epoch, first_index: u64) -> u64 {
-        let shuffling =
-            self.get_shuffling(epoch).expect("epoch is the current or the previous one");
-        let participation = self.get_participation(epoch);
-        let sum_committee = |slot: Slot| {
-            let committee = shuffling.get_committee(slot);
-            (committee.iter().enumerate().rev())
-                .take_while(|(_, member)| u64::from(**member) >= first_index)
-                .filter(|(position, _)| participation.has_flag(slot, TARGET_FLAG, *position))
-                .filter(|(_, member)| !self.is_slashed(**member as usize))
-                .map(|(_, member)| self.get_increments(*member as usize))
-                .sum::<u64>()
-        };
-        (0..SLOTS_PER_EPOCH).map(sum_committee).sum()
-    }
-
-    /// Makes the weight records follow the checkpoints, before `finality` replaces those.
-    pub(super) fn record_checkpoint_weights(&mut self, finality: &Finality) {
-        let (epoch, current) = (self.get_epoch(), self.get_weight_record());
-        let old = self.get_ledger().fields.counters.checkpoint_weights;
-        let records = [
-            (self.fields.finalized_checkpoint.epoch, old.finalized),
-            (self.fields.previous_justified_checkpoint.epoch, old.previous_justified),
-            (self.fields.current_justified_checkpoint.epoch, old.current_justified),
-            (epoch.saturating_sub(1), old.previous_epoch),
-        ];
-        let find_record = |epoch: Epoch| {
-            records.iter().find(|(it, _)| *it == epoch).map_or(current, |(_, record)| *record)
-        };
-        self.get_counters_mut().checkpoint_weights = crate::ledger::CheckpointWeights {
-            previous_epoch: current,
-            previous_justified: old.current_justified,
-            current_justified: find_record(finality.justified.epoch),
-            finalized: find_record(finality.finalized.epoch),
-        };
+    /// Once the newer set is finalized, it replaces the older one. That happens only in an epoch in which two thirds
+    /// of the current weights have voted, so the voters are a majority of both sets afterwards. Call it before
+    /// any weight changes.
+    pub(super) fn record_weights(&mut self) {
+        let (epoch, finalized_epoch) = (self.get_epoch(), self.fields.finalized_checkpoint.epoch);
+        let ledger = self.get_ledger_mut();
+        if finalized_epoch >= ledger.fields.record_epochs.newer_epoch {
+            ledger.fields.record_epochs.newer_epoch = epoch + 1;
+            ledger.recorded_weights.rotate_sets();
+        }
     }
 }

@@ -2,10 +2,12 @@
 
 mod attestation;
 mod block;
+mod checkpoint_weights;
 mod churn;
 mod deposits;
 mod duties;
 mod epoch;
+mod exit_queue;
 mod exits;
 mod finality;
 mod ledger_operations;

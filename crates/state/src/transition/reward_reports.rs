@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    BeaconBlock, Epoch, Gwei, NetworkConfig, SyncAggregate, ValidatorIndex, get_start_slot,
+    BeaconBlock, Epoch, Gwei, NetworkConfig, PositionSet, SyncAggregate, ValidatorIndex,
+    get_start_slot,
 };
 
 use super::process_slots;
@@ -28,6 +29,7 @@ pub struct BlockRewards {
     seat_reward: Gwei,
     seats: Hashed<SeatIndices>,
     signed_seats: SyncAggregate,
+    penalized_seats: PositionSet,
 }
 
 impl BlockRewards {
@@ -72,6 +74,10 @@ impl BlockRewards {
             seat_reward,
             seats: state.fields.current_sync_indices.clone(),
             signed_seats: body.sync_aggregate.clone(),
+            penalized_seats: PositionSet::from_positions(
+                (state.fields.current_sync_indices.iter().enumerate())
+                    .filter_map(|(seat, index)| state.is_seat_penalized(*index).then_some(seat)),
+            ),
         })
     }
 
@@ -83,8 +89,9 @@ impl BlockRewards {
     pub fn iter_seats(&self) -> impl Iterator<Item = (ValidatorIndex, bool, i64)> {
         let (bits, reward) =
             (self.signed_seats.sync_committee_bits.iter(), self.seat_reward as i64);
-        (self.seats.iter().zip(bits)).map(move |(index, has_signed)| {
-            (*index, has_signed, if has_signed { reward } else { -reward })
+        (self.seats.iter().zip(bits).enumerate()).map(move |(seat, (index, has_signed))| {
+            let penalty = reward * i64::from(self.penalized_seats.contains(seat));
+            (*index, has_signed, if has_signed { reward } else { -penalty })
         })
     }
 

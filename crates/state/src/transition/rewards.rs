@@ -1,7 +1,7 @@
 //! Rewards, penalties and the inactivity leak, with Altair's weights.
 
-use cassowary_types::Gwei;
 use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
+use cassowary_types::{Gwei, ValidatorIndex};
 
 use super::epoch::{StableChunks, is_within_thresholds};
 use crate::column::{Column, is_all_zero};
@@ -119,6 +119,19 @@ impl BeaconState {
         GWEI_PER_INCREMENT * BASE_REWARD_FACTOR / total_balance.isqrt()
     }
 
+    /// Returns whether a seat of validator `index` pays for a block of the state's epoch that lacks its signature. From
+    /// version 3 on, it does not after its exit, or while the leak decides what an absence costs. Call it before
+    /// `process_finality`.
+    pub(super) fn is_seat_penalized(&self, index: ValidatorIndex) -> bool {
+        !self.get_rules().has_recorded_weights()
+            || !(self.has_exited(index) || self.is_leaking(self.get_epoch().saturating_sub(1)))
+    }
+
+    fn is_leaking(&self, previous_epoch: u64) -> bool {
+        let finality_delay = previous_epoch.saturating_sub(self.fields.finalized_checkpoint.epoch);
+        finality_delay > MIN_EPOCHS_TO_INACTIVITY_PENALTY
+    }
+
     /// Returns the reward of one sync committee seat for one block.
     pub(super) fn get_sync_seat_reward(&self) -> Gwei {
         let epoch_reward = self.get_base_reward_per_increment() * self.get_total_weight();
@@ -165,8 +178,7 @@ impl BeaconState {
     /// Returns whether the votes of `previous_epoch` are in a leak, and whether their rewards and penalties are
     /// suspended. Call it after `process_finality`.
     pub(super) fn classify_epoch(&self, previous_epoch: u64) -> (bool, bool) {
-        let finality_delay = previous_epoch.saturating_sub(self.fields.finalized_checkpoint.epoch);
-        let is_leaking = finality_delay > MIN_EPOCHS_TO_INACTIVITY_PENALTY;
+        let is_leaking = self.is_leaking(previous_epoch);
         let target_weight = self.fields.flag_weights.previous_epoch[TARGET_FLAG];
         let is_suspended = match self.ledger {
             // The ordinary penalties stop too, or they would eject an absent majority in the end.
@@ -177,8 +189,11 @@ impl BeaconState {
         (is_leaking, is_suspended)
     }
 
-    /// Pays for the votes of the previous epoch, and for the blocks of the current one.
-    pub(super) fn process_rewards(&mut self) -> Result<StableChunks, StateError> {
+    /// Pays for the votes of the previous epoch, and applies the result of `take_pending_rewards`.
+    pub(super) fn process_rewards(
+        &mut self,
+        block_deltas: &[(usize, i64)],
+    ) -> Result<StableChunks, StateError> {
         let (mut masks, mut deltas) = (Vec::new(), FlagDeltas::default());
         if let Some(previous_epoch) = self.get_epoch().checked_sub(1)
             && let (is_leaking, false) = self.classify_epoch(previous_epoch)
@@ -190,8 +205,7 @@ impl BeaconState {
                 self.update_inactivity_scores(&masks, is_leaking);
             }
         }
-        let block_deltas = self.take_pending_rewards();
-        Ok(self.update_balances(&masks, deltas, &block_deltas))
+        Ok(self.update_balances(&masks, deltas, block_deltas))
     }
 
     /// Applies `flag_deltas` and the inactivity penalties to the validators that `masks` covers, and then
@@ -272,13 +286,15 @@ impl BeaconState {
 
     /// Returns the balance changes of the proposers and the sync committee for the blocks of the current epoch,
     /// by validator. Those of one validator keep their order, which matters at a zero balance.
-    fn take_pending_rewards(&mut self) -> Vec<(usize, i64)> {
+    pub(super) fn take_pending_rewards(&mut self) -> Vec<(usize, i64)> {
         let pending = std::mem::take(&mut self.fields.pending_rewards);
         let seat_reward = self.get_sync_seat_reward() as i64;
         let proposer_deltas = pending.proposer_rewards.iter().map(|reward| *reward as i64);
-        let seat_deltas = pending.sync_signature_counts.iter().map(|signed_count| {
+        let seats = self.fields.current_sync_indices.iter().zip(&pending.sync_signature_counts);
+        let seat_deltas = seats.map(|(index, signed_count)| {
             let missed_count = pending.block_count as i64 - i64::from(*signed_count);
-            seat_reward * (i64::from(*signed_count) - missed_count)
+            let penalty_count = missed_count * i64::from(self.is_seat_penalized(*index));
+            seat_reward * (i64::from(*signed_count) - penalty_count)
         });
         let mut deltas = Vec::from_iter(
             (self.fields.proposer_lookahead.iter().zip(proposer_deltas))

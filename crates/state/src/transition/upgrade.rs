@@ -1,29 +1,43 @@
-//! Scheduled upgrades, and the start of chain version 2.
+//! Scheduled upgrades, and the starts of chain versions 2 and 3.
 
 use cassowary_types::*;
 
+use super::exit_queue::WEIGHTLESS_EXIT_DELAY_EPOCHS;
 use super::exits::EXIT_DELAY_EPOCHS;
 use crate::column::ChunkTree;
 use crate::fields::*;
 use crate::hashed::Hashed;
 use crate::layout::{LEDGER_COLUMN_LAYOUTS, get_column_layouts};
-use crate::ledger::{CheckpointWeights, Counters, Ledger, LedgerColumns, LedgerFields};
+use crate::ledger::{
+    CheckpointWeights, Counters, Ledger, LedgerColumns, LedgerFields, RecordedWeights,
+};
 use crate::{BeaconState, KeyCounts};
 
 impl BeaconState {
     /// Runs in the first slot of the epoch of `upgrade`, before its block.
     pub(super) fn upgrade_state(&mut self, upgrade: &Upgrade, schedule: &Schedule) {
         let rules = schedule.advance_rules(*self.get_rules(), upgrade.epoch);
-        match &mut self.ledger {
-            Some(ledger) => ledger.fields.rules = Hashed::new(rules),
-            None => self.create_ledger(rules),
-        }
+        self.adopt_rules(rules);
         let total = self.get_ledger_mut().allocate(upgrade.builder_funds, &upgrade.allocations);
         self.get_counters_mut().allocations += total;
     }
 
-    /// Converts a state of version 1 at the start of an epoch.
-    pub(crate) fn create_ledger(&mut self, rules: Rules) {
+    /// Converts the state to the version of `rules`, at the start of an epoch.
+    pub(crate) fn adopt_rules(&mut self, rules: Rules) {
+        let had_recorded_weights = self.get_rules().has_recorded_weights();
+        match &mut self.ledger {
+            Some(ledger) => ledger.fields.rules = Hashed::new(rules),
+            None => self.create_ledger(rules),
+        }
+        if rules.has_recorded_weights() && !had_recorded_weights {
+            self.start_recording_weights();
+            // The exits that no shuffling counts yet stay in the queue, and first lose their weight.
+            let last_epoch = self.get_epoch() + WEIGHTLESS_EXIT_DELAY_EPOCHS - 1;
+            self.columns.exit_epochs.split_off(self.columns.count_exits_until(last_epoch));
+        }
+    }
+
+    fn create_ledger(&mut self, rules: Rules) {
         let (epoch, active_increments) = (self.get_epoch(), self.get_total_weight());
         let KeyCounts { validators, builders } = self.registry.get_counts();
         let (trees, layouts) = (self.columns.as_trees(), get_column_layouts(true));
@@ -64,8 +78,14 @@ impl BeaconState {
             active_increments,
             counters: Hashed::new(counters),
             escrow: Hashed::default(),
+            record_epochs: Default::default(),
         };
-        self.ledger = Some(Box::new(Ledger { fields, account_keys: Hashed::default(), columns }));
+        self.ledger = Some(Box::new(Ledger {
+            fields,
+            account_keys: Hashed::default(),
+            columns,
+            recorded_weights: RecordedWeights::new(0),
+        }));
         // Version 1 has not recorded the weights at its checkpoints.
         let record = self.get_weight_record();
         self.get_counters_mut().checkpoint_weights = CheckpointWeights {

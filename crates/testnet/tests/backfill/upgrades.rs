@@ -24,14 +24,18 @@ struct UpgradedChain {
 /// Every eighth slot has a block, except the first of the first upgrade. Each block of version 2 has a transfer.
 static CHAIN: LazyLock<UpgradedChain> = LazyLock::new(|| {
     let options = GenesisOptions::default();
-    let first = Upgrade { allocations: options.derive_ledger().allocations, ..Upgrade::new(256) };
+    let first = Upgrade {
+        version: 2,
+        allocations: options.derive_ledger().allocations,
+        ..Upgrade::new(256)
+    };
     let schedule = Schedule::new(vec![first, Upgrade::new(512)]).unwrap();
     let mut builder = ChainBuilder::with_options(&GenesisOptions { schedule, ..options });
     let slots = (8..=get_start_slot(LAST_EPOCH)).step_by(8).filter(|slot| *slot != 8192);
     let blocks = Vec::from_iter(slots.map(|slot| {
         let transfer = Transfer { recipient: builder.derive_account_key(1), amount: slot };
         // An operation is signed for the epoch of the parent's state.
-        let has_operation = builder.get_state().get_version() == 2 && slot % 32 != 0;
+        let has_operation = builder.get_state().get_rules().has_ledger() && slot % 32 != 0;
         let operation =
             has_operation.then(|| builder.sign_operation(0, Action::Transfer(transfer)));
         let operations = operation.into_iter().collect();

@@ -11,7 +11,7 @@ fn change_balances(builder: &mut ChainBuilder, indices: &[usize], delta: i64) {
 #[test]
 fn rewards_leak_and_hysteresis_in_some_of_several_chunks_reach_fixed_roots() {
     let roots = [None, Some(PARAMETERS)].map(|parameters| {
-        let options = GenesisOptions { parameters, ..create_options(2600) };
+        let options = GenesisOptions { parameters, ledger_version: 2, ..create_options(2600) };
         let mut builder = ChainBuilder::with_options(&options);
         let get_weights = |builder: &ChainBuilder| {
             [511, 1024, 2599].map(|index| builder.get_state().get_vote_weight(index) / INCREMENT)

@@ -16,8 +16,8 @@ fn list_epochs(
 fn each_queue_moves_the_churn_limit_and_a_large_validator_uses_several_epochs() {
     let parameters = Some(Parameters { churn_limit_quotient: 256, ..PARAMETERS });
     // The limit is 65 or 66 increments.
-    let mut builder =
-        ChainBuilder::with_options(&GenesisOptions { parameters, ..create_options(520) });
+    let options = GenesisOptions { parameters, ledger_version: 2, ..create_options(520) };
+    let mut builder = ChainBuilder::with_options(&options);
     for (count, increments) in [(4, 32), (1, 192), (2, 32)] {
         let deposits = builder.build_deposits(1, count, increments);
         send_action(&mut builder, 1, deposits);
@@ -27,6 +27,21 @@ fn each_queue_moves_the_churn_limit_and_a_large_validator_uses_several_epochs() 
     send_action(&mut builder, 1, create_exit(Role::Validator, 520..527));
     build_until(&mut builder, 20, |state| state.get_active_count() == 520);
     assert_eq!(list_epochs(&builder, 520..527, |it| it.exit_epoch), [0, 0, 1, 1, 4, 5, 5]);
+}
+
+#[test]
+fn exiting_validators_lose_the_churn_limit_in_each_epoch_and_exit_in_order() {
+    let parameters = Some(Parameters { min_churn_increments: 40, ..PARAMETERS });
+    let mut builder =
+        ChainBuilder::with_options(&GenesisOptions { parameters, ..create_options(64) });
+    build_epochs(&mut builder, 4);
+    send_action(&mut builder, 0, create_exit(Role::Validator, 0..4));
+    for expected in [[0, 24, 32, 32], [0, 0, 16, 32], [0, 0, 0, 8], [0; 4]] {
+        build_epochs(&mut builder, 1);
+        assert_eq!([0, 1, 2, 3].map(|index| builder.get_state().get_increments(index)), expected);
+    }
+    build_until(&mut builder, 6, |state| state.get_active_count() == 60);
+    assert_eq!(list_epochs(&builder, 0..4, |it| it.exit_epoch), [0, 2, 2, 4]);
 }
 
 #[test]

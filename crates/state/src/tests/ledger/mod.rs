@@ -1,12 +1,14 @@
-//! Chain version 2.
+//! Chain versions 2 and 3.
 
 mod balances;
 mod churn;
 mod codec;
 mod majority;
 mod operations;
+mod partitions;
 mod payments;
 mod random;
+mod seats;
 mod slashing;
 mod upgrade;
 

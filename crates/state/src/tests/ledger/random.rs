@@ -74,6 +74,36 @@ fn draw_block(
     })
 }
 
+/// Returns the older and the newer weight of each validator.
+fn list_recorded_weights(state: &BeaconState) -> Vec<[i16; 2]> {
+    let differences = state.get_ledger().recorded_weights.differences.iter();
+    let weights = state.columns.effective_balances.iter().zip(differences);
+    Vec::from_iter(weights.map(|(weight, pair)| pair.map(|it| weight as i16 + it)))
+}
+
+/// A set changes only by being replaced, with the newer one or with the weights of the epoch that has ended.
+fn check_recorded_weights(parent_state: &BeaconState, state: &BeaconState) {
+    if parent_state.get_version() < 3 {
+        return;
+    }
+    let [old_epoch, epoch] =
+        [parent_state, state].map(|it| it.get_ledger().fields.record_epochs.newer_epoch);
+    let mut expected = list_recorded_weights(parent_state);
+    if epoch != old_epoch {
+        assert!(state.get_finalized_checkpoint().epoch >= old_epoch);
+        if epoch != parent_state.get_epoch() + 1 {
+            return;
+        }
+        for (pair, weight) in
+            expected.iter_mut().zip(parent_state.columns.effective_balances.iter())
+        {
+            *pair = [pair[1], weight as i16];
+        }
+    }
+    expected.resize(state.get_validator_count(), [0; 2]);
+    assert_eq!(list_recorded_weights(state), expected);
+}
+
 fn check_state(state: &BeaconState, longest: &mut Arc<Registry>) {
     let (epoch, weights) = (state.get_epoch(), &state.fields.flag_weights);
     assert_eq!(*weights.current_epoch, recount_flag_weights(state, epoch));
@@ -103,14 +133,21 @@ fn check_state(state: &BeaconState, longest: &mut Arc<Registry>) {
 
 #[test]
 fn random_chains_conserve_the_supply_and_match_naive_roots_and_weights() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let options = GenesisOptions { seed, has_uneven_balances: true, ..create_options(150) };
+        // The last two seeds reach version 3 with the second upgrade.
+        let ledger_version = if seed < 4 { 3 } else { 2 };
+        let options = GenesisOptions {
+            seed,
+            ledger_version,
+            has_uneven_balances: true,
+            ..create_options(150)
+        };
         let changes = [("withdrawal_delay_epochs", 9), ("min_churn_increments", 100)];
         let parameters = changes.map(|(name, value)| (name.into(), value)).into();
         let upgrades = vec![
             Upgrade { parameters, ..options.derive_upgrade(256) },
-            options.derive_upgrade(512),
+            Upgrade { version: 3, ..options.derive_upgrade(512) },
         ];
         let mut builder = ChainBuilder::with_options(&GenesisOptions {
             parameters: options.parameters.filter(|_| seed % 2 == 0),
@@ -128,7 +165,9 @@ fn random_chains_conserve_the_supply_and_match_naive_roots_and_weights() {
             }
             let options = draw_block(&builder, slot, &mut random);
             let Some(options) = options.filter(|_| random.random_bool(0.6)) else { continue };
+            let parent_state = builder.get_state().clone();
             let state = build_block(&mut builder, options).state;
+            check_recorded_weights(&parent_state, &state);
             check_state(&state, &mut longest);
             if random.random_bool(0.01) {
                 assert_eq!(

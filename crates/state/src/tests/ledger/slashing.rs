@@ -55,6 +55,7 @@ fn stake_is_slashable_from_its_activation_until_its_withdrawal() {
     build_until(&mut builder, 6, |state| state.get_validator_count() == 65);
     assert_eq!(check_evidence(&builder, 64), Err(OperationError::NoSlashableValidator));
 
+    build_until(&mut builder, 6, |state| state.has_exited(0));
     let withdrawable_epoch = get_validator(&builder, 0).withdrawable_epoch.unwrap();
     build_until(&mut builder, 20, |state| {
         state.get_finalized_checkpoint().epoch == withdrawable_epoch - 1

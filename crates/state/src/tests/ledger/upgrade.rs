@@ -51,7 +51,7 @@ fn state_upgrades_in_the_first_slot_with_or_without_a_block_and_finality_continu
             BlockOptions { operations, ..Default::default() },
         )
         .state;
-        assert_eq!((last_state.get_version(), state.get_version()), (1, 2));
+        assert_eq!((last_state.get_version(), state.get_version()), (1, 3));
         assert_eq!(state.get_parameters(), Some(&PARAMETERS));
         assert_eq!(
             state.get_genesis_validators_root(),
@@ -190,6 +190,6 @@ fn stalled_blocks_are_derived_across_an_upgrade_and_activations() {
         }
     }
     assert!(
-        upgrading.get_state().get_version() == 2 && activating.get_state().get_active_count() > 64
+        upgrading.get_state().get_version() == 3 && activating.get_state().get_active_count() > 64
     );
 }
