@@ -15,6 +15,11 @@ pub enum StateError {
     SlotOutOfRange { slot: Slot, state_slot: Slot },
     #[error("epoch {epoch} is out of range for a state at epoch {state_epoch}")]
     EpochOutOfRange { epoch: Epoch, state_epoch: Epoch },
+    #[error(
+        "an epoch is justified by at most majority_percent of the stake of a recent checkpoint, so another branch can \
+         finalize too; if the other stake is gone for good, schedule an upgrade that lowers majority_percent"
+    )]
+    MinorityJustification,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

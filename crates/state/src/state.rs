@@ -12,6 +12,7 @@ use crate::hashed::Hashed;
 use crate::layout::SUMMARIES;
 use crate::ledger::{LEDGER_DEPTH, Ledger};
 use crate::selection::{Purpose, Sampler, StakeIndex};
+use crate::transition::WeightHistory;
 use crate::{Committee, Registry, Shuffling, StateError};
 
 /// Cheap to clone. Checkpoint accessors name the genesis block by its real root, although the
@@ -28,6 +29,7 @@ pub struct BeaconState {
     pub(crate) stake_index: Arc<OnceLock<StakeIndex>>,
     /// False if no slashed validator has weight, which saves a memory access for each vote.
     pub(crate) has_slashed_weight: bool,
+    pub(crate) weight_history: WeightHistory,
 }
 
 pub(crate) fn compute_summaries_root(summaries: &[PeriodSummary]) -> Root {
@@ -43,8 +45,17 @@ impl BeaconState {
         registry: Arc<Registry>,
     ) -> Self {
         let summaries = Hashed::new(summaries);
-        let (ledger, stake_index, has_slashed_weight) = Default::default();
-        Self { fields, columns, summaries, registry, ledger, stake_index, has_slashed_weight }
+        let (ledger, stake_index, has_slashed_weight, weight_history) = Default::default();
+        Self {
+            fields,
+            columns,
+            summaries,
+            registry,
+            ledger,
+            stake_index,
+            has_slashed_weight,
+            weight_history,
+        }
     }
 
     /// Call it once the columns are known to be consistent, and after weights have changed.

@@ -254,6 +254,12 @@ impl Chain {
             }
             state
         };
+        if let Err(reason) = state.check_justification() {
+            if self.refusal_log_slot.replace(current_slot) != Some(current_slot) {
+                tracing::warn!(slot, %root, %reason, "refusing a block");
+            }
+            return Ok(ImportOutcome::Ignored(IgnoreReason::MinorityJustification));
+        }
         let state = Arc::new(state);
         self.store_block(block, &state)?;
         if let Some(number) = self.store.begin_stored_payload(slot, root)? {

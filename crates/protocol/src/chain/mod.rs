@@ -106,6 +106,8 @@ pub struct Chain {
     min_update_epoch: Epoch,
     /// The last duty head, by its slot and the revision of `fork_choice`.
     duty_head: Option<((Slot, u64), Head)>,
+    /// The clock's slot at the last warning about `IgnoreReason::MinorityJustification`.
+    refusal_log_slot: Option<Slot>,
 }
 
 /// Returns the header of a block that is stored intact.

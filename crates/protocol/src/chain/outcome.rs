@@ -31,6 +31,8 @@ pub enum IgnoreReason {
     SurplusLimit,
     #[error("proposer_index is beyond the keys that the node knows")]
     UnknownProposer,
+    #[error("{}", StateError::MinorityJustification)]
+    MinorityJustification,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -99,6 +101,7 @@ impl ImportOutcome {
             Self::Ignored(IgnoreReason::ProposalLimit) => "proposal_limit",
             Self::Ignored(IgnoreReason::SurplusLimit) => "surplus_limit",
             Self::Ignored(IgnoreReason::UnknownProposer) => "unknown_proposer",
+            Self::Ignored(IgnoreReason::MinorityJustification) => "minority_justification",
             Self::Invalid(_) => "invalid",
         }
     }

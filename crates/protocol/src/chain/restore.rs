@@ -144,6 +144,7 @@ impl Chain {
             snapshot_revision: None,
             min_update_epoch: checkpoint.epoch,
             duty_head: None,
+            refusal_log_slot: None,
         };
         match record.zip(summary) {
             Some((record, summary)) => chain.read_summary(record, &summary.later_payloads)?,
@@ -202,7 +203,7 @@ impl Chain {
             let blocks = roots.iter().map(read_block).collect::<Result<Vec<_>, StorageError>>()?;
             Ok((blocks, self.store.read_state(end_root)?))
         };
-        let (blocks, end_state) = match read_run() {
+        let (blocks, mut end_state) = match read_run() {
             // The replay then finds which block to drop.
             Err(StorageError::Damaged(_)) => return Ok(()),
             result => result?,
@@ -226,6 +227,7 @@ impl Chain {
         if start_root != self.get_finalized().root {
             self.states.cache.retain(|root| root != start_root);
         }
+        end_state.inherit_weight_history(&start_state);
         self.states.cache.insert(end_root, Arc::new(end_state));
         Ok(())
     }

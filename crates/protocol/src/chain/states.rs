@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cassowary_state::{BeaconState, process_slots};
 use cassowary_storage::{ChainStore, StorageError};
-use cassowary_types::{NetworkConfig, Root, Slot, get_epoch};
+use cassowary_types::{NetworkConfig, Root, Slot, get_epoch, get_start_slot};
 
 use super::LookupError;
 use super::limits::{
@@ -226,7 +226,7 @@ impl States {
         for block in tree.iter_ancestors(root) {
             let state = match self.cache.get(block.root, block.slot) {
                 Some(state) => Some(BeaconState::clone(&state)),
-                None => self.read_stored(block.root, origin)?,
+                None => self.read_stored(tree, block.root, origin)?,
             };
             if let Some(state) = state {
                 base = Some((block.root, state));
@@ -261,6 +261,7 @@ impl States {
 
     fn read_stored(
         &mut self,
+        tree: &BlockTree,
         root: Root,
         origin: Origin,
     ) -> Result<Option<BeaconState>, LookupError> {
@@ -273,8 +274,26 @@ impl States {
                 tracing::warn!(cause, "Replaying blocks instead of reading a damaged state");
                 Ok(None)
             }
-            result => Ok(Some(result?)),
+            result => Ok(Some(self.restore_weight_history(tree, result?, origin)?)),
         }
+    }
+
+    fn restore_weight_history(
+        &mut self,
+        tree: &BlockTree,
+        mut state: BeaconState,
+        origin: Origin,
+    ) -> Result<BeaconState, LookupError> {
+        let justified = state.get_unrealized_justified_checkpoint();
+        // The oldest imported block is the finalized one.
+        let base = tree.get(justified.root).or_else(|| tree.iter_from(0).next());
+        if let Some(base) =
+            base.filter(|it| state.needs_weight_history() && it.slot < state.get_slot())
+        {
+            let base_state = self.load(tree, base.root, get_start_slot(justified.epoch), origin)?;
+            state.inherit_weight_history(&base_state);
+        }
+        Ok(state)
     }
 
     /// Returns the part of the fork budget that `origin` may use in this slot.

@@ -93,10 +93,13 @@ pub fn build_block(
     }
     pools.pack_operations(chain, &state, &mut packed_block.body);
     let complete = |mut block: BeaconBlock| {
-        complete_block(&mut BeaconState::clone(&state), &mut block, config).map(|_| Arc::new(block))
+        let mut post_state = BeaconState::clone(&state);
+        complete_block(&mut post_state, &mut block, config)?;
+        post_state.check_justification()?;
+        Ok::<_, DutyError>(Arc::new(block))
     };
-    Ok(complete(packed_block).or_else(|error| {
+    complete(packed_block).or_else(|error| {
         tracing::warn!(slot, %error, "the packed block is invalid; trying one without operations");
         complete(minimal_block)
-    })?)
+    })
 }

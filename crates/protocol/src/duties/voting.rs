@@ -29,6 +29,7 @@ impl Voter<'_> {
         state: &BeaconState,
         data: AttestationData,
     ) -> Result<(), DutyError> {
+        state.check_justification()?;
         let mut members = self.find_local_members(&state.get_committee(data.slot)?);
         let subnets = self.chain.get_subnets(&state.get_shuffling(data.target.epoch)?);
         members.iter_mut().for_each(|member| member.subnet = subnets.get_subnet(member.index));

@@ -330,3 +330,21 @@ impl<T: Pod + PartialEq> Column<T> {
             .filter(|(_, item)| *item != T::zeroed())
     }
 }
+
+impl Column<u16> {
+    /// Returns the sum of what each item exceeds that of `earlier` by, which may be shorter.
+    pub fn sum_rises(&self, earlier: &Self) -> u64 {
+        let sum_chunk = |(index, chunk): (usize, &Chunk)| {
+            let earlier_chunk = earlier.tree.contents.chunks.get(index).unwrap_or(&ZERO_CHUNK);
+            if chunk.is_shared_with(earlier_chunk) {
+                return 0;
+            }
+            let [items, earlier_items] =
+                [chunk, earlier_chunk].map(|it| it.get_items::<u16>(0, Self::CHUNK_ITEMS));
+            let rises =
+                items.iter().zip(&*earlier_items).map(|(new, old)| new.saturating_sub(*old));
+            u64::from(rises.map(u32::from).sum::<u32>())
+        };
+        self.tree.contents.chunks.iter().enumerate().map(sum_chunk).sum()
+    }
+}

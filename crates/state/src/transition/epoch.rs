@@ -60,7 +60,7 @@ impl BeaconState {
         proof_check: ProofCheck,
     ) -> Result<(), StateError> {
         let block_deltas = self.take_pending_rewards();
-        self.process_finality();
+        self.process_finality_with_history();
         let stable_chunks = self.process_rewards(&block_deltas)?;
         let has_weight_change = match self.ledger {
             Some(_) => self.process_ledger(config, proof_check, &stable_chunks),
@@ -69,6 +69,7 @@ impl BeaconState {
         if has_weight_change {
             self.stake_index = Arc::default();
             self.update_slashed_weight();
+            self.update_added_weights();
             let total_weight = self.compute_total_weight();
             self.ledger.iter_mut().for_each(|it| it.fields.active_increments = total_weight);
             self.recount_current_flag_weights()?;

@@ -30,14 +30,11 @@ impl BeaconState {
         }
 
         bits = (bits << 1) & 0b1111;
-        let is_justified = |epoch: Epoch, weight: u64| {
-            weight * 3 >= self.get_total_weight() * 2 && self.has_majority(epoch, weight)
-        };
-        if is_justified(epoch - 1, fields.flag_weights.previous_epoch[TARGET_FLAG]) {
+        if self.is_justified(epoch - 1, fields.flag_weights.previous_epoch[TARGET_FLAG]) {
             justified = self.get_epoch_checkpoint(epoch - 1);
             bits |= 0b10;
         }
-        if is_justified(epoch, fields.flag_weights.current_epoch[TARGET_FLAG]) {
+        if self.is_justified(epoch, fields.flag_weights.current_epoch[TARGET_FLAG]) {
             justified = self.get_epoch_checkpoint(epoch);
             bits |= 0b1;
         }
@@ -53,6 +50,11 @@ impl BeaconState {
             }
         }
         Finality { justification_bits: bits, justified, finalized }
+    }
+
+    /// `target_weight` is that of the voters for the target of `epoch`.
+    pub(super) fn is_justified(&self, epoch: Epoch, target_weight: u64) -> bool {
+        target_weight * 3 >= self.get_total_weight() * 2 && self.has_majority(epoch, target_weight)
     }
 
     /// `epoch` has included votes, so its first slot is before the state's.

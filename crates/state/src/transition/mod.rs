@@ -25,6 +25,7 @@ mod stalled;
 mod sync;
 mod upgrade;
 mod verifier;
+mod weight_history;
 mod withdrawals;
 
 use cassowary_types::constants::{MAX_PERIOD_COUNT, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
@@ -45,6 +46,7 @@ pub use reward_reports::{BlockRewards, EpochRewards, VoteReward};
 pub use slashing::{check_attester_slashing, check_proposer_slashing};
 pub use stalled::{StalledBlock, derive_stalled_blocks};
 pub use verifier::SignatureCheck;
+pub(crate) use weight_history::WeightHistory;
 
 use self::deposits::ProofCheck;
 use crate::{BeaconState, StateError};

@@ -1,6 +1,7 @@
 //! Several nodes that run a chain through `Pools` and `Duties` alone.
 
 mod cluster;
+mod minority;
 mod reference_load;
 mod restart;
 

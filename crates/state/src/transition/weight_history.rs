@@ -1,0 +1,133 @@
+//! The majority rule for chains before version 3, whose blocks do not enforce it. A node applies it by itself, so
+//! nothing here is in a root or an encoding. See `journal/bugs/K15-leak-finalizes-both-sides.md`.
+
+use std::sync::Arc;
+
+use cassowary_types::Epoch;
+
+use crate::column::Column;
+use crate::participation::TARGET_FLAG;
+use crate::{BeaconState, StateError};
+
+#[derive(Clone)]
+struct EpochWeights {
+    epoch: Epoch,
+    weights: Column<u16>,
+    total_weight: u64,
+    /// The sum of the rises from `weights` to the state's.
+    added_weight: u64,
+}
+
+/// The weights of the epochs that another branch can have finalized: the finalized one, each justified one with the
+/// epochs just before it, and those that can still be justified.
+#[derive(Clone, Default)]
+pub struct WeightHistory {
+    epochs: Arc<Vec<EpochWeights>>,
+    /// The lowest `majority_percent` that refuses a justification since the last finalization, if the rules did.
+    refusing_percent: Option<u64>,
+}
+
+impl BeaconState {
+    /// Fails if the state has justified an epoch, or will at the end of its own, with voters that are no
+    /// majority of some weights since its finalized checkpoint. Another branch can then have finalized too. It
+    /// never fails once a checkpoint of version 3 is finalized.
+    pub fn check_justification(&self) -> Result<(), StateError> {
+        let percents = [self.weight_history.refusing_percent, self.find_refusing_percent()];
+        let majority_percent = self.get_rules().parameters.majority_percent;
+        match percents.into_iter().flatten().any(|percent| percent <= majority_percent) {
+            true => Err(StateError::MinorityJustification),
+            false => Ok(()),
+        }
+    }
+
+    /// Gives a decoded state the history of `base`, which is the state of its justified checkpoint or of an
+    /// ancestor with the same one.
+    pub fn inherit_weight_history(&mut self, base: &Self) {
+        self.weight_history.epochs = base.weight_history.epochs.clone();
+        self.push_epoch_weights(base.get_epoch_weights());
+        self.update_added_weights();
+    }
+
+    /// Returns whether the finalized checkpoint is from before version 3.
+    pub fn needs_weight_history(&self) -> bool {
+        self.ledger.is_none() || self.uses_checkpoint_weights()
+    }
+
+    fn get_epoch_weights(&self) -> EpochWeights {
+        EpochWeights {
+            epoch: self.get_epoch(),
+            weights: self.columns.effective_balances.clone(),
+            total_weight: self.get_total_weight(),
+            added_weight: 0,
+        }
+    }
+
+    fn push_epoch_weights(&mut self, weights: EpochWeights) {
+        Arc::make_mut(&mut self.weight_history.epochs).push(weights);
+    }
+
+    /// Returns the lowest `majority_percent` that refuses a justification that the end of the epoch would make, if
+    /// the state's does.
+    fn find_refusing_percent(&self) -> Option<u64> {
+        let (fields, majority_percent) =
+            (&self.fields, self.get_rules().parameters.majority_percent);
+        let (epoch, source_epoch) = (self.get_epoch(), fields.current_justified_checkpoint.epoch);
+        let history = self.weight_history.epochs.iter().enumerate();
+        let earlier_weights =
+            history.filter(|(position, it)| *position == 0 || it.epoch <= source_epoch);
+        let targets = [
+            (epoch.saturating_sub(1), fields.flag_weights.previous_epoch[TARGET_FLAG]),
+            (epoch, fields.flag_weights.current_epoch[TARGET_FLAG]),
+        ];
+        let compute_percent = |(target, target_weight): (Epoch, u64), earlier: &EpochWeights| {
+            let convert = |weight: u64| (weight * 100).div_ceil(earlier.total_weight);
+            // The bound decides nearly always, and needs no committee.
+            if convert(target_weight.saturating_sub(earlier.added_weight)) > majority_percent {
+                return None;
+            }
+            let masks = self.expand_unslashed_flags(target).ok()?;
+            let voters =
+                earlier.weights.iter().zip(masks).filter(|it| it.1 >> TARGET_FLAG & 1 == 1);
+            Some(convert(voters.map(|(weight, _)| u64::from(weight)).sum()))
+        };
+        (targets.into_iter())
+            .filter(|(target, weight)| {
+                epoch > 1 && *target > source_epoch && self.is_justified(*target, *weight)
+            })
+            .flat_map(|target| earlier_weights.clone().map(move |(_, earlier)| (target, earlier)))
+            .filter_map(|(target, earlier)| compute_percent(target, earlier))
+            .filter(|percent| *percent <= majority_percent)
+            .min()
+    }
+
+    /// Runs `process_finality`, and makes the history follow it.
+    pub(super) fn process_finality_with_history(&mut self) {
+        let (percent, old_finalized) =
+            (self.find_refusing_percent(), self.fields.finalized_checkpoint);
+        self.process_finality();
+        let (epoch, finalized) = (self.get_epoch(), self.fields.finalized_checkpoint);
+        let justified_epoch = self.fields.current_justified_checkpoint.epoch;
+        let history = &mut self.weight_history;
+        let old_percent = history.refusing_percent.filter(|_| finalized == old_finalized);
+        history.refusing_percent = old_percent.into_iter().chain(percent).min();
+        if !self.needs_weight_history() {
+            self.weight_history.epochs = Arc::default();
+            return;
+        }
+        self.push_epoch_weights(self.get_epoch_weights());
+        let epochs = Arc::make_mut(&mut self.weight_history.epochs);
+        let finalized_count = epochs.partition_point(|it| it.epoch <= finalized.epoch);
+        epochs.drain(..finalized_count.saturating_sub(1));
+        let first_epoch = epochs[0].epoch;
+        epochs.retain(|it| it.epoch <= justified_epoch.max(first_epoch) || it.epoch + 1 >= epoch);
+    }
+
+    /// Call it after weights have changed.
+    pub(super) fn update_added_weights(&mut self) {
+        if !self.weight_history.epochs.is_empty() {
+            for earlier in Arc::make_mut(&mut self.weight_history.epochs) {
+                earlier.added_weight = self.columns.effective_balances.sum_rises(&earlier.weights);
+            }
+        }
+    }
+}
