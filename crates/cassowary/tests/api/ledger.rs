@@ -204,11 +204,8 @@ async fn checkpoint_beyond_the_request_memory_is_streamed_with_its_checksum() {
         validator_keys: keys,
         builder_keys: Vec::new(),
         ledger: Some(GenesisLedger {
-            parameters: Parameters::DEFAULT,
-            builder_funds: 0,
-            owner: None,
-            owned_counts: Default::default(),
             allocations: (1..=500_000).map(create_allocation).collect(),
+            ..GenesisLedger::default()
         }),
     })
     .unwrap();

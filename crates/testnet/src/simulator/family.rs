@@ -70,9 +70,9 @@ pub enum Family {
     MovedKeys,
     /// Two publishers with one key crash, have wrong clocks and a lying node, among partitions.
     Publishing,
-    /// The faults of another family, while the chain upgrades to version 2 and users start to send operations.
+    /// The faults of another family, while the chain upgrades to the newest version and users start to send operations.
     Upgrade,
-    /// The same under version 2, while validators join, exit and withdraw, and a second upgrade passes.
+    /// The same under that version, while validators join, exit and withdraw, and a second upgrade passes.
     Staking,
     /// Three nodes share a signer, among forks, rollbacks, power losses and a hostile fourth node.
     Signer,
@@ -80,7 +80,7 @@ pub enum Family {
     SignerFailover,
     /// The faults of `upgrade` or `staking`, while one host installs the schedule only after the upgrade.
     LateSchedule,
-    /// The faults of a family with restarts or restores, under version 2, where an answer needs a nonce.
+    /// The faults of a family with restarts or restores, under the newest version, where an answer needs a nonce.
     Nonce,
     /// Nodes are restored on slow clocks beside a peer that replays the gossip of that time, and floods nonces.
     Replay,
@@ -90,6 +90,8 @@ pub enum Family {
     KeyChanges,
     /// A node returns after six epochs, beside a peer that swaps the proposers' signatures of finalized blocks.
     ForwardSync,
+    /// A long partition begins around large activations or exits. 576 seeds cover each slot.
+    StakeCuts,
 }
 
 impl Family {

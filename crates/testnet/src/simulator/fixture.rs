@@ -24,6 +24,10 @@ const EMPTY_SLOTS: std::ops::Range<Slot> = 700..7400;
 const UPGRADE_EPOCH: Epoch = SLOTS_PER_PERIOD / SLOTS_PER_EPOCH;
 /// The validators that a run under version 2 may register.
 const MAX_NEW_VALIDATOR_COUNT: usize = 8;
+/// With `LARGE_STAKE_INCREMENTS`, either group of validators has over twice the stake before it.
+pub const FIRST_DEPOSITS: std::ops::Range<u64> = 128..144;
+const SECOND_DEPOSITS: std::ops::Range<u64> = 144..176;
+const LARGE_STAKE_INCREMENTS: [u64; 2] = [600, 1000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FixtureKind {
@@ -36,19 +40,56 @@ pub enum FixtureKind {
     Wide,
     /// Like `Short`, with 16,384 validators of uneven balances, so that one committee is evidence.
     Uneven,
-    /// Like `Long`, but it ends one epoch before an upgrade to version 2.
+    /// Like `Long`, but it ends one epoch before an upgrade to the newest version.
     Upgrading,
-    /// Like `Upgrading`, but at version 2 from genesis, with validators in every queue.
+    /// Like `Upgrading`, but at that version from genesis, with validators in every queue.
     Staking,
-    /// Like `Genesis` and `Short`, at version 2 and without users.
+    /// Like `Genesis` and `Short`, at the newest version and without users.
     GenesisV2,
     ShortV2,
+    /// Like `ShortV2`. `FIRST_DEPOSITS` are activated in the run's second epoch, and `SECOND_DEPOSITS` five later.
+    Activating,
+    /// The same under chain version 2, whose blocks let both sides of a partition finalize.
+    ActivatingV2,
+    /// Like `ShortV2`. `FIRST_DEPOSITS` are active, and have just requested their exit.
+    Exiting,
 }
 
 impl FixtureKind {
     /// Users send operations only in these runs.
     pub fn has_upgrade(self) -> bool {
         matches!(self, Self::Upgrading | Self::Staking)
+    }
+
+    fn has_large_stakes(self) -> bool {
+        matches!(self, Self::Activating | Self::ActivatingV2 | Self::Exiting)
+    }
+}
+
+/// Returns the operations of the block at `slot` in a fixture with large stakes. Each deposit has its own account.
+fn build_large_stake_operations(
+    builder: &ChainBuilder,
+    kind: FixtureKind,
+    slot: Slot,
+) -> Vec<SignedOperation> {
+    let build_deposits = |indices: std::ops::Range<u64>, increments| {
+        Vec::from_iter(indices.map(|index| {
+            let account = index - FIRST_DEPOSITS.start;
+            builder.sign_operation(
+                account,
+                builder.build_deposits_at(account, index..index + 1, increments),
+            )
+        }))
+    };
+    match (kind == FixtureKind::Exiting, get_epoch(slot)) {
+        (_, epoch) if builder.get_state().get_epoch() == epoch => Vec::new(),
+        (false, 15) | (true, 3) => build_deposits(FIRST_DEPOSITS, LARGE_STAKE_INCREMENTS[0]),
+        (false, 20) => build_deposits(SECOND_DEPOSITS, LARGE_STAKE_INCREMENTS[1]),
+        (true, 21) => Vec::from_iter(
+            Subjects::new(Role::Validator, FIRST_DEPOSITS)
+                .map(|it| builder.sign_as_subjects(Action::Exit(it))),
+        ),
+        _ => Vec::new(),
     }
 }
 
@@ -84,14 +125,12 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn get_shared(kind: FixtureKind) -> &'static Self {
-        static FIXTURES: [OnceLock<Fixture>; 9] = [const { OnceLock::new() }; 9];
+        static FIXTURES: [OnceLock<Fixture>; 12] = [const { OnceLock::new() }; 12];
         let first_slot = match kind {
             FixtureKind::Genesis | FixtureKind::GenesisV2 => 0,
-            FixtureKind::Short | FixtureKind::ShortV2 | FixtureKind::Wide | FixtureKind::Uneven => {
-                22 * SLOTS_PER_EPOCH - 1
-            }
             FixtureKind::Long => SLOTS_PER_PERIOD - 2 * SLOTS_PER_EPOCH - 1,
             FixtureKind::Upgrading | FixtureKind::Staking => SLOTS_PER_PERIOD - SLOTS_PER_EPOCH - 1,
+            _ => 22 * SLOTS_PER_EPOCH - 1,
         };
         let validator_count = match kind {
             FixtureKind::Wide => 8192,
@@ -119,6 +158,13 @@ impl Fixture {
             account_count: FUNDED_ACCOUNT_COUNT as usize,
             ..GenesisOptions::default()
         };
+        if kind.has_large_stakes() {
+            options.parameters = Some(Parameters { min_churn_increments: 1 << 20, ..parameters });
+            options.account_count = (SECOND_DEPOSITS.end - FIRST_DEPOSITS.start) as usize;
+            if kind == FixtureKind::ActivatingV2 {
+                options.ledger_version = 2;
+            }
+        }
         if kind.has_upgrade() {
             let changes = [
                 // The trust period must cover the wrong clocks, and at genesis an empty data directory.
@@ -160,6 +206,9 @@ impl Fixture {
                 sync_participation: 0.9,
                 operations: match kind {
                     FixtureKind::Staking => build_staking_operations(&builder, slot),
+                    _ if kind.has_large_stakes() => {
+                        build_large_stake_operations(&builder, kind, slot)
+                    }
                     _ => Vec::new(),
                 },
                 ..Default::default()
@@ -187,6 +236,8 @@ impl Fixture {
         let finalized = chain.get_finalized_anchor().clone();
         let new_count = if kind.has_upgrade() { MAX_NEW_VALIDATOR_COUNT } else { 0 };
         let validator_count = builder.get_state().get_validator_count() + new_count;
+        let validator_count =
+            if kind.has_large_stakes() { SECOND_DEPOSITS.end as usize } else { validator_count };
         Ok(Self {
             config,
             genesis,

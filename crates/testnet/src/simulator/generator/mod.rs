@@ -5,6 +5,7 @@ mod publishing;
 mod reads;
 mod recovery;
 mod signer;
+mod stake_cuts;
 
 use std::time::Duration;
 
@@ -74,6 +75,7 @@ struct Generator {
 
 pub fn generate_scenario(family: Family, seed: u64) -> Scenario {
     let fixture = match family {
+        Family::StakeCuts => return stake_cuts::generate_scenario(seed),
         Family::Upgrade => Some(FixtureKind::Upgrading),
         Family::Staking => Some(FixtureKind::Staking),
         Family::LateSchedule => {
@@ -233,6 +235,7 @@ impl Generator {
             | Family::Nonce
             | Family::Upgrade
             | Family::Staking
+            | Family::StakeCuts
             | Family::LateSchedule => {}
             Family::Replay => self.add_replay(),
             Family::Publishing => self.add_publishers(),
