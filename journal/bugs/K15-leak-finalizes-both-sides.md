@@ -1,25 +1,37 @@
-# K15: in a long partition the leak finalizes both sides
+# K15: in a long partition the leak finalizes both sides (fixed for honest validators)
 
 Under chain version 1, each side of a partition leaks the other's stake until it has two thirds, and finalizes. After the heal, one head would
-revert one side's finality, so the heads never converge.
-
-## Closed for honest validators, from version 2 on
+revert one side's finality, so the heads never converge. Version 2 has the same result after a large activation ([F700](F700-both-sides-finalize-after-an-activation.md)).
 
 An earlier entry argued that no fix exists, since a side cannot tell absent stake from stake that is cut off. That holds only while every share
 of the stake is promised to finalize again. [The majority rule](../majority-rule.md) withdraws that promise from half of the stake or less.
 
-`heads_converge_after_a_partition_that_outlasts_the_leak` splits 128 validators into 85 and 43 for 4,400 epochs, with the real state transition.
-It passes under version 2, and fails with the same chains under version 1.
+## Versions 1 and 2
+
+Their blocks' validity cannot change, but a node may wait. It keeps the weights of each epoch that another branch can have finalized, beside the state and outside its root. It imports no block, and signs
+no block or vote, whose state has justified an epoch without a majority of all of those weights. A proposer whose votes would do so makes a block without them.
+
+| Option | Result |
+| --- | --- |
+| Withhold only reports of such finality | The minority's higher justified checkpoint still wins the fork choice after a heal, and draws the majority from what it has finalized |
+| Sign only while presence shows a majority | A count is epochs old, and a minority can justify within them |
+| Load the checkpoints' states at each import | It misses a justification in epochs without blocks, which validators then sign as their source, and costs state loads in forward sync |
+| **Carry the weights with the state** | Chosen. They share their chunks, and a bound decides without the committees |
+
+**Cost.** A network of version 1 that has lost half of its stake for good no longer recovers through the leak, and needs an upgrade that lowers `majority_percent`, like later versions. A node that missed
+such a recovery of an earlier release needs a later `--checkpoint`.
+
+A state that is read from disk takes the weights of its justified checkpoint's state, so it lacks those of the two epochs before its own unless they are justified. A conflict through that gap needs two large changes
+of stake at just that state, and version 3 has no such gap.
+
+**Tests.** `heads_converge_after_a_partition_that_outlasts_the_leak` runs all three versions for 4,400 epochs. `validators_sign_no_source_that_half_of_the_finalized_stake_has_justified` covers the duties,
+`half_of_the_stake_justifies_under_version_1_only_after_an_upgrade_also_on_states_from_the_disk` the restart and the remedy, and the family `stake-cuts` version 2.
 
 ## What remains is a limit
 
-- A network at version 1 has the bug until it upgrades.
-- Validators that sign slashable votes on both sides count toward both majorities. With 42 of 128 doing so, and 43 honest ones on each side, both
-  sides still finalize, after 433 epochs. That was the original test, which used equivocators to be short. With a share `m` as the majority, two finalizing sides have at
-  least `2m - 1` of the stake in common, so only a `majority_percent` of 66 would cover a third of equivocators, and the leak could then restore nothing.
+Validators that sign slashable votes on both sides count toward both majorities. With 42 of 128 doing so, and 43 honest ones on each side, both
+sides still finalize, after 433 epochs. With a share `m` as the majority, two finalizing sides have at
+least `2m - 1` of the stake in common, so only a `majority_percent` of 66 would cover a third of equivocators, and the leak could then restore nothing.
 
-Until the heal, a node on either side has the inputs of a run in which the other 43 validators are gone for good, where the leak has to restore finality.
-No behaviour is right in both runs: `long_partition_with_equivocators_equals_an_outage_of_the_other_side`. Version 1 promises that recovery to any share of
-the stake, and its blocks' validity cannot change, so the same argument covers it without equivocators.
-
-The operator resolves either case by starting one side from the other's checkpoint, with new directories.
+Until the heal, a node on either side has the inputs of a run in which the other 43 validators are gone for good, where the leak has to restore finality:
+`long_partition_with_equivocators_equals_an_outage_of_the_other_side`. The operator resolves it by starting one side from the other's checkpoint, with new directories.
