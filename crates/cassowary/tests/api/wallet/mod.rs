@@ -11,7 +11,8 @@ use std::time::Duration;
 use axum::response::IntoResponse;
 use cassowary_protocol::operations::Context;
 use cassowary_state::{
-    BlockOptions, ChainBuilder, GenesisOptions, derive_account_secret_key, derive_secret_key,
+    BlockOptions, ChainBuilder, GenesisOptions, ValidatorStatus, derive_account_secret_key,
+    derive_secret_key,
 };
 use cassowary_storage::json_file::{SECRET_FILE_MODE, write_key_file};
 use cassowary_storage::{KeyStore, ValidatorKey};
@@ -284,7 +285,7 @@ async fn validators_and_a_new_builder_exit_with_their_own_keys() {
     fixture.run_wallet("exit --key builder.json --builder 4").await.unwrap();
     let state = &fixture.node.chain.get_finalized_anchor().state;
     assert!(state.get_builder(4).unwrap().exit_epoch.is_some());
-    let is_exiting = |index| state.get_validator(index).unwrap().exit_epoch.is_some();
+    let is_exiting = |index| state.get_validator_status(index) >= ValidatorStatus::ActiveExiting;
     assert_eq!([4, 5, 6].map(is_exiting), [true, false, true]);
 }
 
@@ -338,7 +339,7 @@ async fn validators_name_their_owner_which_can_then_make_them_exit() {
     assert!(error.contains("does not own validator 6"), "{error}");
     fixture.run_wallet("exit --validator 5").await.unwrap();
     let validator = fixture.builder.get_state().get_validator(5).unwrap();
-    assert!(validator.owner == Some(owner) && validator.exit_epoch.is_some());
+    assert!(validator.owner == Some(owner) && validator.status >= ValidatorStatus::ActiveExiting);
 }
 
 #[tokio::test]
