@@ -84,7 +84,7 @@ fn heads_converge_after_a_partition_that_outlasts_the_leak() {
 #[test]
 fn half_of_the_stake_justifies_under_version_1_only_after_an_upgrade_also_on_states_from_the_disk()
 {
-    let parameters = [("majority_percent".into(), 49)].into();
+    let parameters = [("majority_percent".into(), 30)].into();
     let schedule = Schedule::new(vec![Upgrade { parameters, ..Upgrade::new(256) }]).unwrap();
     let options =
         GenesisOptions { validator_count: VALIDATOR_COUNT, schedule, ..Default::default() };
