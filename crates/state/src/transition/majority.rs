@@ -33,6 +33,19 @@ impl BeaconState {
                 || (0..2).all(|set_index| self.has_set_majority(set_index, epoch, target_weight)))
     }
 
+    /// Returns for each validator that was activated by `epoch` whether it is unslashed and has voted for that target.
+    /// `epoch` is the previous or the current one.
+    pub(super) fn list_target_voters(&self, epoch: Epoch) -> Vec<bool> {
+        let masks = self.expand_unslashed_flags(epoch).expect("epoch has participation flags");
+        let mut has_voted = Vec::from_iter(masks.iter().map(|mask| mask >> TARGET_FLAG & 1 == 1));
+        // The mask of a validator without a committee has every flag.
+        let seed = self.fields.epoch_seeds[usize::from(epoch == self.get_epoch())];
+        for index in self.columns.exit_indices.iter().take(seed.exited_count as usize) {
+            has_voted.get_mut(index as usize).into_iter().for_each(|it| *it = false);
+        }
+        has_voted
+    }
+
     fn has_set_majority(&self, set_index: usize, epoch: Epoch, target_weight: u64) -> bool {
         let ledger = self.get_ledger();
         let RecordedWeights { differences, changes } = &ledger.recorded_weights;
@@ -41,9 +54,8 @@ impl BeaconState {
         let threshold = total_weight * ledger.get_parameters().majority_percent;
         let is_majority = |weight: u64| weight * 100 > threshold;
         let compute_weight = || {
-            let masks = self.expand_unslashed_flags(epoch).expect("epoch has participation flags");
-            let has_voted = |index| masks.get(index).is_some_and(|it| it >> TARGET_FLAG & 1 == 1);
-            let voters = differences.iter_nonzero().filter(|(index, _)| has_voted(*index));
+            let has_voted = self.list_target_voters(epoch);
+            let voters = differences.iter_nonzero().filter(|it| has_voted.get(it.0) == Some(&true));
             target_weight.saturating_add_signed(voters.map(|it| i64::from(it.1[set_index])).sum())
         };
         // The two bounds decide nearly always, and need no committee.

@@ -85,9 +85,8 @@ impl BeaconState {
             if convert(target_weight.saturating_sub(earlier.added_weight)) > majority_percent {
                 return None;
             }
-            let masks = self.expand_unslashed_flags(target).ok()?;
             let voters =
-                earlier.weights.iter().zip(masks).filter(|it| it.1 >> TARGET_FLAG & 1 == 1);
+                earlier.weights.iter().zip(self.list_target_voters(target)).filter(|it| it.1);
             Some(convert(voters.map(|(weight, _)| u64::from(weight)).sum()))
         };
         (targets.into_iter())
