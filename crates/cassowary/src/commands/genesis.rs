@@ -96,7 +96,12 @@ impl Arguments {
         accounts: &[AccountKey],
         genesis_time: u64,
     ) -> anyhow::Result<GenesisLedger> {
-        let changes = self.rules.create_upgrade(0, Some(stake), (genesis_time, self.slot_ms))?;
+        let changes = self.rules.create_upgrade(
+            0,
+            Some(stake),
+            self.signatures,
+            (genesis_time, self.slot_ms),
+        )?;
         let mut parameters = Parameters::default();
         changes.change_parameters(&mut parameters)?;
         let fund_account =

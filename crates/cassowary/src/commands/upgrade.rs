@@ -7,7 +7,7 @@ use cassowary_node::write_file_atomically;
 use cassowary_state::Anchor;
 use cassowary_types::{
     Allocation, Epoch, GENESIS_FILE, Gwei, NetworkConfig, ParameterChange, Parameters,
-    SCHEDULE_FILE, Upgrade, get_epoch, get_start_slot, read_system_time,
+    SCHEDULE_FILE, SignatureScheme, Upgrade, get_epoch, get_start_slot, read_system_time,
 };
 
 #[derive(clap::Subcommand)]
@@ -68,8 +68,16 @@ impl RuleArguments {
         &self,
         epoch: Epoch,
         ledger_stake: Option<Gwei>,
+        scheme: SignatureScheme,
         (genesis_time, slot_duration_ms): (u64, u64),
     ) -> anyhow::Result<Upgrade> {
+        for Allocation { public_key, .. } in &self.allocations {
+            ensure!(
+                scheme.is_valid_key(public_key),
+                "--allocate names {}, which is no public key of the scheme {scheme}",
+                public_key.0
+            );
+        }
         let mut upgrade = Upgrade {
             builder_funds: self.builder_funds.unwrap_or(ledger_stake.unwrap_or(0) / 100),
             allocations: self.allocations.clone(),
@@ -110,7 +118,7 @@ fn schedule_upgrade(arguments: &ScheduleArguments) -> anyhow::Result<()> {
     let rules = config.schedule.advance_rules(*genesis.state.get_rules(), Epoch::MAX);
     let ledger_stake = (!rules.has_ledger()).then(|| genesis.state.compute_total_vote_weight());
     let clock = (config.genesis_time, config.slot_duration_ms);
-    let upgrade = changes.create_upgrade(*epoch, ledger_stake, clock)?;
+    let upgrade = changes.create_upgrade(*epoch, ledger_stake, config.signature_scheme, clock)?;
     config.schedule = config.schedule.add_upgrade(upgrade.clone())?;
     let current_epoch = get_epoch(config.get_slot_at(read_system_time()));
     if *epoch <= current_epoch {

@@ -34,6 +34,7 @@ async fn schedule_funds_the_builders_once_and_an_invalid_entry_changes_nothing()
         ("--epoch 1024 --parameter genesis_time=1", "comes from the network file"),
         ("--epoch 1024 --parameter min_operation_fee=1 --parameter min_operation_fee=2", "twice"),
         ("--epoch 1024 --allocate 0x12=5", "96 hexadecimal digits"),
+        (&format!("--epoch 1024 --allocate 0x{:096}=5", 0), "is no public key"),
     ] {
         let log = workspace.run_to_failure(&format!("{SCHEDULE} {options}")).await;
         assert!(log.contains(expected), "{options}: {log}");

@@ -226,28 +226,24 @@ pub fn check_finalized_rules(
 
 /// Removes the unfinalized blocks that the node imported under another schedule.
 ///
-/// A block's domain hashes the whole schedule up to its epoch, and each start removes such blocks. If there is any,
-/// the newest stored block therefore is one, and the usual start checks one signature at most.
+/// A block's domain hashes the whole schedule up to its epoch, so the first block of each period shows its branch's.
+/// The log keeps such blocks for a start with that schedule. A summary applies only to the schedule of its writer.
 pub(super) fn discard_blocks_of_other_rules(config: &NetworkConfig, store: &ChainStore) {
     let finalized_slot = store.get_finalized().map_or(0, |it| get_start_slot(it.epoch));
-    let slots = (finalized_slot + 1).max(SLOTS_PER_PERIOD)..Slot::MAX;
-    let Some((_, newest_root)) = store.iter_unfinalized(slots.clone()).next_back() else {
-        return;
-    };
     let Ok(registry) = store.load_registry() else { return };
+    // The replay judges a block whose proposer the stored keys lack.
     let has_other_rules = |root| {
-        let block = store.read_block(root).ok().flatten();
-        block.is_some_and(|block| !registry.is_block_signature_valid(&block, root, config))
+        store.read_block(root).ok().flatten().is_some_and(|block| {
+            registry.get_validator_key(block.message.proposer_index).is_some()
+                && !registry.is_block_signature_valid(&block, root, config)
+        })
     };
-    if !has_other_rules(newest_root) {
-        return;
-    }
-    store.invalidate_summary();
-    for (slot, root) in Vec::from_iter(store.iter_unfinalized(slots)) {
+    for (slot, root) in store.list_unsummarized_blocks((finalized_slot + 1).max(SLOTS_PER_PERIOD)) {
         let parent = store.get_slot_and_parent(root).and_then(|it| store.get_slot_and_parent(it.1));
         let is_first_of_period = parent.is_none_or(|it| get_period(it.0) < get_period(slot));
         if is_first_of_period && store.has_block(root) && has_other_rules(root) {
             tracing::warn!(slot, %root, "dropping a branch that does not follow upgrades.toml");
+            store.invalidate_summary();
             store.invalidate_block(root);
         }
     }

@@ -95,10 +95,7 @@ fn poll_slots(node: &mut Node, slots: std::ops::Range<Slot>) -> Result<(), Proto
 #[test]
 fn late_node_drops_only_the_blocks_of_its_old_rules() {
     let (mut old, mut new) = (create_builder(false), create_builder(true));
-    // A minority's branch, which is long enough for a start to restore it from a summary, without a replay.
-    let options = BlockOptions { participation: 0.15, ..Default::default() };
-    let block_count = crate::chain::limits::LONG_CHAIN_BLOCK_COUNT + 300;
-    let old_blocks = Vec::from_iter((0..block_count).map(|_| old.build_block(&options).unwrap()));
+    let old_blocks = build_long_branch(&mut old);
     let disk = create_disk(old.get_config(), &old_blocks);
     assert!(disk.list_files().unwrap().iter().any(|name| name.starts_with("summary-")));
     let mut node = open_node(new.get_config(), &disk, UPGRADE_SLOT + 100, 0).unwrap();
@@ -135,6 +132,42 @@ fn removal_of_a_late_schedule_restores_what_the_old_rules_had_justified() {
         assert!(!old_blocks.iter().any(|it| node.get_chain().has_block(it.root)));
     }
     let node = open_node(old.get_config(), &disk, UPGRADE_SLOT + 80, 0).unwrap();
+    assert_eq!(node.get_chain().get_head().root, old.get_head_root());
+}
+
+/// Returns a stalled branch that is long enough for a summary.
+fn build_long_branch(builder: &mut ChainBuilder) -> Vec<BuiltBlock> {
+    let options = BlockOptions { participation: 0.15, ..Default::default() };
+    let block_count = crate::chain::limits::LONG_CHAIN_BLOCK_COUNT + 300;
+    Vec::from_iter((0..block_count).map(|_| builder.build_block(&options).unwrap()))
+}
+
+#[test]
+fn dropped_branch_stays_dropped_at_later_starts() {
+    let (mut old, mut new) = (create_builder(false), create_builder(true));
+    let old_blocks = build_long_branch(&mut old);
+    let disk = create_disk(old.get_config(), &old_blocks);
+    let slot = old.get_state().get_slot() + 1;
+    let mut node = open_node(new.get_config(), &disk, slot, slot / 32).unwrap();
+    import_blocks(node.get_chain_mut(), &build_blocks(&mut new, slot..slot + 4));
+    drop(node);
+    let node = open_node(new.get_config(), &disk, slot + 4, slot / 32).unwrap();
+    assert_eq!(node.get_chain().get_head().root, new.get_head_root());
+    assert!(!old_blocks.iter().any(|it| node.get_chain().has_block(it.root)));
+}
+
+#[test]
+fn removal_of_a_late_schedule_restores_the_dropped_blocks_after_a_summary() {
+    let (mut old, mut new) = (create_builder(false), create_builder(true));
+    let disk = create_disk(
+        &old.get_config().clone(),
+        &build_blocks(&mut old, UPGRADE_SLOT..UPGRADE_SLOT + 40),
+    );
+    let mut node = open_node(new.get_config(), &disk, UPGRADE_SLOT + 40, 0).unwrap();
+    import_blocks(node.get_chain_mut(), &build_long_branch(&mut new));
+    drop(node);
+    assert!(disk.list_files().unwrap().iter().any(|name| name.starts_with("summary-")));
+    let node = open_node(old.get_config(), &disk, new.get_state().get_slot(), 0).unwrap();
     assert_eq!(node.get_chain().get_head().root, old.get_head_root());
 }
 

@@ -233,6 +233,7 @@ impl ChainStore {
             flush,
             chain_bytes,
             first_detached_segment,
+            schedule_digest: self.0.config.schedule.get_digest(cassowary_types::Epoch::MAX),
         };
         jobs.awaited_number = log.get_last_number();
         jobs.summary = Some((jobs.awaited_number, draft));

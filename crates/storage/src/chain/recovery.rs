@@ -87,7 +87,8 @@ impl ChainStore {
     ) -> Result<Self, StorageError> {
         let (directory, log_directory, names) = open_directories(disk, config, &payloads)?;
         let payload_segments = payloads.list_segments()?;
-        let (table, mut index, mut summary) = load_table(&directory, &names, &payload_segments);
+        let (table, mut index, mut summary) =
+            load_table(&directory, config, &names, &payload_segments);
         index.unlisted_payload_end_slot = find_payload_end_slot(&payloads, &payload_segments)?;
 
         let blocks = BlockTable::new(table);
@@ -241,6 +242,7 @@ fn open_directories(
 /// empty table.
 fn load_table(
     directory: &RecordDirectory,
+    config: &NetworkConfig,
     names: &[String],
     payload_segments: &[Slot],
 ) -> (Table, Index, Option<(Location, ChainSummary)>) {
@@ -249,8 +251,15 @@ fn load_table(
     let (mut table, mut index) = (Table::new(directory.clone(), next_run_number), Index::default());
     index.next_summary_number =
         next_summary_number.checked_sub(1).map_or(0, |last| list_copies(last).end);
+    let schedule_digest = config.schedule.get_digest(cassowary_types::Epoch::MAX);
     for number in list_file_numbers(names, SUMMARY_PREFIX).into_iter().rev() {
-        match load_summary(directory, number, names, payload_segments, &mut table) {
+        match load_summary(
+            directory,
+            (number, schedule_digest),
+            names,
+            payload_segments,
+            &mut table,
+        ) {
             Ok((files, position, summary)) => {
                 index.segment_pin = files.segment_pin.clone();
                 (index.finality, index.summary_files) = (Some(position.finality), Some(files));

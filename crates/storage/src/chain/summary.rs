@@ -19,7 +19,7 @@ pub const SUMMARY_PREFIX: &str = "summary-";
 /// The files of one summary are equal, and have consecutive numbers from a multiple of this count on.
 const SUMMARY_COPY_COUNT: u64 = 2;
 /// Covers the runs and the chain's part too. A summary of another version is ignored.
-pub const SUMMARY_FORMAT_VERSION: u64 = 3;
+pub const SUMMARY_FORMAT_VERSION: u64 = 4;
 
 #[derive(Clone, Copy, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct LogPosition {
@@ -40,6 +40,8 @@ struct SummaryRecord {
     payload_segments: Vec<Slot>,
     first_detached_segment: Option<u64>,
     manifest: TableManifest,
+    /// Which stored blocks a start holds depends on the schedule.
+    schedule_digest: Root,
 }
 
 /// What the chain needs to continue from the summary that its store was opened with.
@@ -77,6 +79,7 @@ pub struct SummaryDraft {
     pub chain_bytes: Vec<u8>,
     /// The first segment that can have detached records.
     pub first_detached_segment: Option<u64>,
+    pub schedule_digest: Root,
 }
 
 fn get_summary_name(number: u64) -> String {
@@ -116,6 +119,7 @@ impl SummaryDraft {
                 position.end,
             ),
             manifest: self.flush.create_manifest(&runs),
+            schedule_digest: self.schedule_digest,
         };
         let key = RecordKey::new(RecordKind::Summary, SUMMARY_FORMAT_VERSION, Root::ZERO);
         for file_number in list_copies(number) {
@@ -148,12 +152,15 @@ fn read_summary(
 /// nothing if a file that it needs is damaged or not among `names`.
 pub fn load_summary(
     directory: &RecordDirectory,
-    number: u64,
+    (number, schedule_digest): (u64, Root),
     names: &[String],
     payload_segments: &[Slot],
     table: &mut Table,
 ) -> Result<(SummaryFiles, LogPosition, ChainSummary), StorageError> {
     let (record, summary) = read_summary(directory, number)?;
+    if record.schedule_digest != schedule_digest {
+        return Err(describe_damage(&get_summary_name(number), "it is of another schedule"));
+    }
     let SummaryRecord { position, first_segment, segment_count, manifest, .. } = record;
     let (name, end, mut length) = (get_summary_name(number), position.end, FIRST_RECORD_OFFSET);
     for name in get_segment_names(end.segment) {
@@ -207,6 +214,16 @@ impl ChainStore {
                 .collect(),
             ..summary
         }))
+    }
+
+    /// Returns the stored blocks from `first_slot` on, without those that the summary of `open` covers.
+    pub fn list_unsummarized_blocks(&self, first_slot: Slot) -> Vec<BlockKey> {
+        match &*self.0.summary.lock() {
+            Some(summary) => {
+                Vec::from_iter(summary.later_blocks.iter().copied().filter(|it| it.0 >= first_slot))
+            }
+            None => Vec::from_iter(self.iter_unfinalized(first_slot..Slot::MAX)),
+        }
     }
 
     /// Makes `take_summary` and `reload_summary` return `None` until the next summary is written.
