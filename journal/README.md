@@ -585,3 +585,19 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F770](bugs/F770-migration-blocks-api-and-signals.md): The migration blocked the API and signals, and needed more space than documented (fixed)
 - [F831](bugs/F831-kept-export-file-is-not-synced.md): A rerun of `history export` kept a file without syncing it (fixed)
 - [F832](bugs/F832-transient-read-error-deletes-data.md): One failed read deleted a payload (fixed)
+- [F442](bugs/F442-builder-key-file.md): A killed `register-builder` left a partial or unsynced key file (fixed)
+- [F443](bugs/F443-refunded-deposit-succeeds.md): ==> journal/bugs/F443-refunded-deposit-succeeds.md <==
+A refunded deposit exited with 0
+
+==> journal/bugs/F443-repeated-pending-deposit.md <==
+A deposit that was refunded was reported as a success (fixed)
+- [F723](bugs/F723-set-owner-fails-for-all-keys.md): One key with an owner made `set-owner` fail for its whole directory (fixed)
+- [F731](bugs/F731-wallet-fee.md): The wallet paid a fee that was not the network's (fixed)
+- [F744](bugs/F744-accepted-operations-never-reach-a-block.md): Accepted operations stayed in one node's pool (fixed)
+- [F745](bugs/F745-orphaned-operations-are-lost.md): Operations of orphaned blocks were lost after a partition (fixed)
+- [F761](bugs/F761-full-relay-cache-drops-payloads.md): Valid operations made the chain leave out payloads (fixed)
+- [F762](bugs/F762-valid-operations-disconnect-honest-node.md): Valid operations made every peer drop an honest node (fixed)
+- [F763](bugs/F763-slow-subscriber-retains-slashing-events.md): A slow subscriber made a node keep hundreds of megabytes of events (fixed)
+- [F880](bugs/F880-wallet-depends-on-one-answer.md): One answer of one node ended a wallet command, or none did (fixed)
+- [F881](bugs/F881-api-and-pools-disagree-at-an-upgrade.md): The API and the pools disagreed until the first block after an upgrade (fixed)
+- [K113](bugs/K113-rerun-repeats-transfer.md): A rerun paid a transfer twice (fixed)
