@@ -41,6 +41,11 @@ impl Region {
         Duration::from_millis(ROUND_TRIPS_MS[self as usize][other as usize])
     }
 
+    /// An endless sequence that repeats all regions.
+    pub fn iter_in_rotation() -> impl Iterator<Item = Self> {
+        HOST_COUNTS.into_iter().map(|(region, _)| region).cycle()
+    }
+
     /// An endless random sequence in which each group of 20 has the regions' exact shares.
     pub fn draw_sequence(seed: u64) -> impl Iterator<Item = Self> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);

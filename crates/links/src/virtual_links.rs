@@ -50,6 +50,11 @@ impl<D> VirtualLinks<D> {
         self.topology.hosts[host].link = link;
     }
 
+    /// Moves `host` to `region`. Datagrams that are already queued keep their times.
+    pub fn set_region(&mut self, host: usize, region: crate::Region) {
+        self.topology.hosts[host].region = region;
+    }
+
     /// Drops each datagram for which `is_blocked(source, destination)` holds when it arrives. It
     /// still uses its sender's uplink. Replaces the previous partition.
     pub fn set_partition(&mut self, is_blocked: impl Fn(usize, usize) -> bool + Send + 'static) {

@@ -255,8 +255,9 @@ impl Driver for HeadChannels {
     }
 
     fn send_to_signer(&mut self, frame: Vec<u8>) {
-        // The queue is full only if the signer reads nothing, and the connection then times out.
-        self.signer.as_ref().map(|signer| signer.frames.try_send(frame));
+        if let Some(signer) = &self.signer {
+            signer.send_frame(frame);
+        }
     }
 
     fn start_disk_job(&mut self, job: DiskJob) {

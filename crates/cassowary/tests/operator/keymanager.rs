@@ -98,7 +98,7 @@ async fn key_moves_from_a_node_to_a_signer_where_it_votes_and_exits() {
     let (public_key, secret_key, keystore) = create_keystore(&workspace);
     let node = Holder::start(&workspace, "node", "net/keys/node-0", "--data-dir data").await;
     fs::create_dir(workspace.get_path("signer")).unwrap();
-    fs::write(workspace.get_path("token"), [b'a'; 32]).unwrap();
+    fs::write(workspace.get_path("token"), "0123456789abcdef".repeat(4)).unwrap();
     fs::set_permissions(workspace.get_path("token"), fs::Permissions::from_mode(0o600)).unwrap();
     let signer_options = "--token-file token --keys-password-file token";
     let mut signer = Holder::start(&workspace, "signer", "signer", signer_options).await;

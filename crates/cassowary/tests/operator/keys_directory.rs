@@ -105,7 +105,7 @@ async fn offline_commands_and_a_refused_start_leave_a_directory_of_release_0_5_3
         include_bytes!("../../../protocol/tests/fixtures/release-0.4.0-and-0.5.3-keys.tar.zst");
     let archive = zstd::Decoder::new(&fixture[..]).unwrap();
     tar::Archive::new(archive).unpack(workspace.get_path("old")).unwrap();
-    fs::write(workspace.get_path("secret"), [b'a'; 32]).unwrap();
+    fs::write(workspace.get_path("secret"), "0123456789abcdef".repeat(4)).unwrap();
     fs::set_permissions(workspace.get_path("secret"), fs::Permissions::from_mode(0o600)).unwrap();
     let read_files = || {
         let entries = fs::read_dir(workspace.get_path("old/0.5.3/keys/node-0")).unwrap();

@@ -4,6 +4,7 @@
 //! A Noise message has at most 65,535 bytes, and follows its length as a big-endian `u16`. Their plaintexts form a
 //! stream of frames, each of which follows its length as a big-endian `u32`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,6 +24,8 @@ const PROLOGUE: &[u8] = b"cassowary signer 1";
 const TAG_BYTES: usize = 16;
 const MAX_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTES;
 const MIN_TOKEN_BYTES: usize = 32;
+/// Under one in a million tokens of 32 random hexadecimal digits have fewer.
+const MIN_DISTINCT_TOKEN_BYTES: usize = 8;
 const MAX_TOKEN_BYTES: usize = 4096;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -62,10 +65,29 @@ pub(crate) fn read_token_file(path: &Path) -> Result<Vec<u8>, TokenError> {
     read().map_err(|cause| TokenError { path: path.into(), cause: cause.to_string() })
 }
 
+/// Returns false for a token that no generator of random bytes, hexadecimal digits or Base64 is likely to write, such as
+/// a passphrase. No test can show that a token is random.
+fn can_be_random(token: &[u8]) -> bool {
+    let digits = token.strip_prefix(b"0x").unwrap_or(token);
+    let is_hexadecimal = digits.iter().all(|it| it.is_ascii_hexdigit() || *it == b'-');
+    let has_both_cases =
+        token.iter().any(u8::is_ascii_uppercase) && token.iter().any(u8::is_ascii_lowercase);
+    let is_base64 = has_both_cases && !token.contains(&b' ');
+    let is_binary = str::from_utf8(token).is_err();
+    (is_hexadecimal || is_base64 || is_binary)
+        && BTreeSet::from_iter(token).len() >= MIN_DISTINCT_TOKEN_BYTES
+}
+
 impl SignerToken {
     /// Reads a file that only its owner can access. In text, a BOM and surrounding white space do not count.
     pub fn read_file(path: &Path) -> Result<Self, TokenError> {
-        Ok(Self(hash_parts(&[PROLOGUE, &read_token_file(path)?]).0))
+        let token = read_token_file(path)?;
+        if !can_be_random(&token) {
+            let cause = "it does not look random, and one recorded handshake lets an attacker test guesses; use the \
+                         output of `openssl rand -hex 32`";
+            return Err(TokenError { path: path.into(), cause: cause.into() });
+        }
+        Ok(Self(hash_parts(&[PROLOGUE, &token]).0))
     }
 
     fn begin_handshake(&self, is_initiator: bool) -> io::Result<HandshakeState> {

@@ -1,11 +1,12 @@
 //! Keeps a node connected to its signer, on a thread of its own.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cassowary_protocol::signer::{MAX_SIGNER_FRAME_BYTES, SignerEvent};
 use cassowary_types::NetworkConfig;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::channel::{HANDSHAKE_TIMEOUT, SignerToken, connect_to_signer, exchange_frames};
 use super::{MAX_QUEUED_FRAME_COUNT, get_idle_timeout};
@@ -23,7 +24,9 @@ pub struct SignerLinkOptions {
 /// The head thread's ends of the connection.
 pub(crate) struct SignerLink {
     pub events: mpsc::Receiver<SignerEvent>,
-    pub frames: mpsc::Sender<Vec<u8>>,
+    frames: mpsc::Sender<Vec<u8>>,
+    /// Ends the current connection.
+    overflow: Arc<Notify>,
 }
 
 impl SignerLink {
@@ -31,11 +34,19 @@ impl SignerLink {
         let (event_sender, events) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
         let (frames, frame_receiver) = mpsc::channel(MAX_QUEUED_FRAME_COUNT);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let task = keep_connected(options, config, event_sender, frame_receiver);
+        let overflow = Arc::<Notify>::default();
+        let task = keep_connected(options, config, event_sender, frame_receiver, overflow.clone());
         std::thread::Builder::new()
             .name("signer-link".into())
             .spawn(move || runtime.block_on(task))?;
-        Ok(Self { events, frames })
+        Ok(Self { events, frames, overflow })
+    }
+
+    /// If the queue is full, the connection closes, because a node sends indices and duplicates only once in each.
+    pub fn send_frame(&self, frame: Vec<u8>) {
+        if self.frames.try_send(frame).is_err() {
+            self.overflow.notify_waiters();
+        }
     }
 }
 
@@ -44,6 +55,7 @@ async fn keep_connected(
     config: NetworkConfig,
     events: mpsc::Sender<SignerEvent>,
     mut frames: mpsc::Receiver<Vec<u8>>,
+    overflow: Arc<Notify>,
 ) {
     let connected_gauge = metrics::gauge!("cassowary_signer_connected");
     connected_gauge.set(0);
@@ -59,10 +71,14 @@ async fn keep_connected(
                 connected_gauge.set(1);
                 // They were meant for the previous connection.
                 while frames.try_recv().is_ok() {}
+                let overflowed = overflow.notified();
                 send_event(SignerEvent::Connected).await;
                 let limits = (MAX_SIGNER_FRAME_BYTES, get_idle_timeout(&config));
                 let handle_frame = |frame| send_event(SignerEvent::Frame(frame));
-                let result = exchange_frames(connection, limits, &mut frames, handle_frame).await;
+                let result = tokio::select! {
+                    result = exchange_frames(connection, limits, &mut frames, handle_frame) => result,
+                    () = overflowed => Err(io::Error::other("the signer does not read this node's frames")),
+                };
                 connected_gauge.set(0);
                 send_event(SignerEvent::Disconnected).await;
                 result

@@ -179,7 +179,7 @@ impl SignerLoop {
             .filter_map(|it| Some((self.connections.get(&it.session_id)?.address, it)));
         let progress_time = self.unsynced_write.map_or(now, |(_, time)| time);
         self.snapshot.store(Arc::new(SignerSnapshot {
-            signing: signer.get_status(),
+            signing: self.service.get_status(),
             key_list: signer.get_key_list().clone(),
             nodes: nodes.collect(),
             expiry_time: progress_time + get_max_call_gap(signer.get_config()),

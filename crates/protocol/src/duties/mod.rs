@@ -1,6 +1,7 @@
 //! When the local validators propose, vote and aggregate.
 
 mod link;
+mod overdue;
 mod proposal;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use cassowary_types::{
 };
 
 use self::link::SignerLink;
+use self::overdue::{find_uncast_slot, sign_overdue_votes};
 pub use self::proposal::get_bid_parents;
 use self::voting::Voter;
 use crate::chain::{Chain, LookupError, SyncMode};
@@ -162,7 +164,7 @@ impl Duties {
     /// Returns the validators whose stake the node has, or `None` until a separate signer has named its keys.
     pub fn get_staking_indices(&self) -> Option<Arc<[ValidatorIndex]>> {
         match &self.signer.remote {
-            Some(remote) => remote.staking_indices.clone(),
+            Some(remote) => remote.get_staking_indices(),
             None => Some(self.get_key_list().indices.clone()),
         }
     }
@@ -176,7 +178,9 @@ impl Duties {
     /// Allows signing as far as the keys' fence does, and records that fence for a new `permit`.
     pub fn enable(&mut self, permit: SigningPermit, chain: &Chain) -> Result<(), StorageError> {
         if self.signer.grant_permit(permit, chain)? {
-            self.missed_slots = permit.first_missed_slot.unwrap_or(Slot::MAX)..permit.answer_slot;
+            let first_slot =
+                permit.first_missed_slot.map(|it| find_uncast_slot(chain, self.get_keys(), it));
+            self.missed_slots = first_slot.unwrap_or(Slot::MAX)..permit.answer_slot;
         }
         Ok(())
     }
@@ -480,21 +484,4 @@ fn sign_head_votes(
         voter.send_request(SignRequest::Reservation(slot));
     }
     Ok(())
-}
-
-/// Signs the committee votes of the past `slot` for the head's chain. They still count for finality,
-/// which one lost slot can cost an epoch when barely two thirds of the stake are online.
-fn sign_overdue_votes(voter: &mut Voter, slot: Slot) -> Result<(), DutyError> {
-    let (chain, head) = (&*voter.chain, voter.chain.get_head());
-    let Some(block) = chain.get_ancestor(head.root, slot).and_then(|root| chain.get_block(root))
-    else {
-        return Ok(());
-    };
-    let child = chain.get_branch(head.root, slot, 1).pop().and_then(|root| chain.get_block(root));
-    let status = child.map_or(head.payload_status, |child| child.bid.get_parent_status(&block.bid));
-    let payload_present = block.header.slot < slot && status == PayloadStatus::Full;
-    let state = voter.chain.get_state(block.root, slot)?;
-    let data = state.build_attestation_data(slot, payload_present)?;
-    metrics::counter!("cassowary_duty_overdue_slots_total").increment(1);
-    voter.sign_votes(&state, data)
 }

@@ -41,10 +41,13 @@ pub(crate) struct SignerClient {
     connection: Option<Connection>,
     /// As last received. It outlasts the connection, so that the node stays in its subnets.
     keys: Option<KeysMessage>,
-    /// Those of `keys` that agree with the registry.
+    /// Those of `keys` that agree with the registry, which also gives the pending ones their indices. A signer forgets
+    /// those indices at each start, and a request without them would be the only one that it signs for its slot.
     key_list: Arc<KeyList>,
-    /// The registered ones of `keys`, even if the signer does not know their indices yet.
-    pub staking_indices: Option<Arc<[ValidatorIndex]>>,
+    /// Whether `key_list` has been computed from any `keys`.
+    has_key_list: bool,
+    /// The number of `keys` whose index the registry gives to another key.
+    mismatch_count: usize,
     /// The number of registered keys with which `keys` was last compared.
     compared_count: Option<usize>,
     /// The signer's keys that have exited, as of the last report.
@@ -57,6 +60,11 @@ pub(crate) struct SignerClient {
 impl SignerClient {
     pub fn get_key_list(&self) -> &Arc<KeyList> {
         &self.key_list
+    }
+
+    /// Returns the registered keys, or `None` until the signer has named its keys.
+    pub fn get_staking_indices(&self) -> Option<Arc<[ValidatorIndex]>> {
+        self.has_key_list.then(|| self.key_list.indices.clone())
     }
 
     pub fn has_key(&self, index: ValidatorIndex) -> bool {
@@ -93,9 +101,8 @@ impl SignerClient {
                 known_keys.stop_all(NotSigningReason::NodeNotCurrent)
             }
             Some(mut status) => {
-                let unknown_count = indexed_count - self.key_list.indices.len();
                 for (count, reason) in [
-                    (unknown_count, NotSigningReason::KeyMismatch),
+                    (self.mismatch_count, NotSigningReason::KeyMismatch),
                     (self.exited_count, NotSigningReason::Exited),
                 ] {
                     let signing_count =
@@ -166,22 +173,25 @@ impl SignerClient {
         if self.compared_count.replace(registered_keys.len()) == Some(registered_keys.len()) {
             return;
         }
-        let Some(KeysMessage { keys, pending_keys, duplicate_indices }) = self.keys.clone() else {
+        let Some(KeysMessage { keys, mut pending_keys, duplicate_indices }) = self.keys.clone()
+        else {
             return;
         };
         let is_registered = |key: &IndexedKey| {
             registry.get_validator_key(key.index.into()) == Some(&key.public_key)
         };
-        let mut indices = Vec::from_iter(keys.into_iter().filter(is_registered).map(|it| it.index));
+        let mut indices =
+            Vec::from_iter(keys.iter().copied().filter(is_registered).map(|it| it.index));
+        (self.has_key_list, self.mismatch_count) = (true, keys.len() - indices.len());
+        let mut assignments = Vec::new();
+        pending_keys.retain(|public_key| {
+            let index = registered_keys.find(public_key).and_then(|it| it.try_into().ok());
+            assignments.extend(index.map(|index| IndexedKey { index, public_key: *public_key }));
+            index.is_none()
+        });
+        indices.extend(assignments.iter().map(|key| key.index));
         indices.sort_unstable();
         indices.dedup();
-        let assignments = pending_keys.iter().filter_map(|public_key| {
-            let index = registered_keys.find(public_key)?.try_into().ok()?;
-            Some(IndexedKey { index, public_key: *public_key })
-        });
-        let mut assignments = Vec::from_iter(assignments);
-        let pending_indices = assignments.iter().map(|key| key.index);
-        self.staking_indices = Some(indices.iter().copied().chain(pending_indices).collect());
         assignments.truncate(MAX_ASSIGNMENT_COUNT);
         if !assignments.is_empty() {
             self.send_message(NodeMessage::Assignments(assignments));
@@ -194,7 +204,10 @@ impl SignerClient {
 
     fn send_report(&mut self, chain: &Chain, now: Timestamp) {
         let (config, head) = (chain.get_config(), chain.get_head());
-        let Some(connection) = &mut self.connection else { return };
+        // A node that reports counts against an index, so its first report comes with its assignments.
+        let Some(connection) = self.connection.as_mut().filter(|it| it.status.is_some()) else {
+            return;
+        };
         let slot = config.get_slot_at(now);
         let inputs = (slot, head, self.answer_slot, self.quorum);
         // No slot ends before genesis.
@@ -292,7 +305,8 @@ mod tests {
         ] {
             client.handle_event(event);
             client.observe_network(LocalSigners::new(), &chain, Timestamp::ZERO);
-            assert_eq!(client.staking_indices, expected);
+            assert_eq!(client.get_staking_indices(), expected);
+            assert_eq!(client.has_key(7), expected.is_some(), "a request names the pending key");
         }
     }
 }

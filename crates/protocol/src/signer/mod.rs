@@ -9,6 +9,7 @@ mod key_set;
 mod messages;
 mod outbox;
 mod presence;
+mod recent_votes;
 mod service;
 mod signing;
 mod status;
@@ -30,6 +31,7 @@ use self::key_set::KeyOrigins;
 pub use self::messages::*;
 use self::outbox::Outbox;
 pub(crate) use self::presence::partition_keys;
+use self::recent_votes::RecentVotes;
 pub use self::service::{SessionId, SessionStatus, SignerService};
 pub use self::status::{KeyList, NotSigningReason, SigningStatus};
 pub(crate) use self::tunnel::Tunnel;
@@ -80,6 +82,7 @@ pub struct Signer {
     origins: KeyOrigins,
     detector: DuplicateDetector,
     outbox: Outbox,
+    recent_votes: RecentVotes,
     prepared_ptc_vote: Option<(PtcVoteRequest, crate::votes::Aggregate)>,
     /// `None` while the node has no answer.
     permit: Option<SigningPermit>,
@@ -99,6 +102,7 @@ impl Signer {
             config,
             key_list: Arc::new(KeyList::new(&keys)),
             origins: KeyOrigins::new(&keys),
+            recent_votes: RecentVotes::new(&keys),
             keys,
             detector,
             outbox: Outbox::default(),
@@ -200,7 +204,7 @@ impl Signer {
 
     /// Drops the messages that wait for the record.
     pub fn discard_messages(&mut self) {
-        self.outbox = Outbox::default();
+        (self.outbox, self.recent_votes.is_interrupted) = (Outbox::default(), true);
     }
 
     /// Returns the job that writes the changed record.

@@ -58,7 +58,11 @@ impl Signer {
         let messages = match request {
             SignRequest::BlockInputs(request) => self.sign_block_inputs(request)?,
             SignRequest::Block(block) => self.sign_block(Arc::unwrap_or_clone(block))?,
-            SignRequest::Vote(request) => self.sign_votes(request)?,
+            SignRequest::Vote(request) => {
+                let mut messages = self.sign_votes(request)?;
+                self.recent_votes.update_votes(&mut messages, &mut self.keys, clock_slot);
+                messages
+            }
             SignRequest::SyncVote(request) => self.sign_sync_vote(request)?,
             SignRequest::PtcVote(request) => self.sign_ptc_vote(request)?,
             SignRequest::Presence(request) => self.sign_presence(request)?,

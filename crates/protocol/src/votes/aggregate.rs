@@ -102,15 +102,16 @@ impl AggregateSet {
         self.parts_bytes + self.signers.get_heap_bytes()
     }
 
-    /// Adds `aggregate`, which must add a signer, and removes the parts that it contains.
-    pub fn insert(&mut self, aggregate: Aggregate) {
+    /// Adds `aggregate`, which must add a signer. Removes and returns the parts that it contains.
+    pub fn insert(&mut self, aggregate: Aggregate) -> Vec<Aggregate> {
+        let mut removed = Vec::new();
         if !aggregate.signers.is_disjoint(&self.signers) {
-            for part in self.parts.extract_if(.., |part| part.signers.is_subset(&aggregate.signers))
-            {
-                self.parts_bytes -= part.get_size_bytes();
-            }
+            removed
+                .extend(self.parts.extract_if(.., |it| it.signers.is_subset(&aggregate.signers)));
+            self.parts_bytes -= removed.iter().map(Aggregate::get_size_bytes).sum::<usize>();
         }
         self.push_part(aggregate);
+        removed
     }
 
     /// Adds `aggregate` and keeps every other part.

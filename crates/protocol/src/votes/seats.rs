@@ -23,6 +23,8 @@ struct SeatGroup {
     aggregates: AggregateSet,
     /// Whether two parts cannot be merged. A block then needs smaller ones to include all seats.
     has_overlap: bool,
+    /// The parts that larger ones have replaced. An overlap needs them, and gossip repeats no vote that this node has seen.
+    replaced_parts: Vec<Aggregate>,
 }
 
 impl SeatGroup {
@@ -57,15 +59,20 @@ fn insert_aggregate<Message: Ord>(
     signing_root: Root,
     aggregate: Aggregate,
 ) {
-    let create_group =
-        || SeatGroup { signing_root, aggregates: AggregateSet::default(), has_overlap: false };
-    let SeatGroup { aggregates, has_overlap, .. } =
+    let create_group = || SeatGroup {
+        signing_root,
+        aggregates: AggregateSet::default(),
+        has_overlap: false,
+        replaced_parts: Vec::new(),
+    };
+    let SeatGroup { aggregates, has_overlap, replaced_parts, .. } =
         groups.entry(message).or_insert_with(create_group);
     *has_overlap |=
         aggregates.get_parts().iter().any(|part| part.signers.overlaps_partly(&aggregate.signers));
     match has_overlap {
-        true => aggregates.push_part(aggregate),
-        false => aggregates.insert(aggregate),
+        true => replaced_parts.drain(..).chain([aggregate]).for_each(|it| aggregates.push_part(it)),
+        // Each part has added a seat, which bounds their number.
+        false => replaced_parts.extend(aggregates.insert(aggregate)),
     }
 }
 
@@ -130,7 +137,7 @@ impl PtcPool {
             for group in groups.values_mut() {
                 group.aggregates.compact_parts(scheme);
                 // The parts that were merged must not become useful again.
-                group.has_overlap = false;
+                (group.has_overlap, group.replaced_parts) = (false, Vec::new());
             }
         }
     }

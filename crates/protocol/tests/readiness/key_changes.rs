@@ -120,15 +120,20 @@ fn stale_history_permits_no_second_vote_in_the_epoch() {
 fn key_with_an_old_history_signs_nothing_beside_the_node_that_has_it() {
     let mut network = Network::new(&[50, 50, 0]);
     network.run_slots(100);
-    let keys = network.hosts[0].keys[..1].to_vec();
+    // A sync vote would show the key at once.
+    let state = network.get_snapshot(0).head_state.clone();
+    let seats = state.get_sync_committee_indices(101).unwrap();
+    let key = network.hosts[0].keys.iter().find(|key| !seats.contains(&key.index));
+    let keys = [key.unwrap().clone()];
     let histories = remove_keys(&mut network, 0, &keys);
     import_keys(&mut network, 1, &keys, &histories);
     // Host 2 would not see the key before the next epoch.
     network.run_slots(123);
     network.run_steps(11);
     import_keys(&mut network, 2, &keys, &histories);
-    network.run_slots(2);
-    assert!(!network.get_signer(2).0.get_keys().may_sign(keys[0].index));
+    network.run_steps(1);
+    let bounds = network.get_signer(2).0.get_keys().get_vote_bounds(keys[0].index).unwrap();
+    assert!(bounds.min_target_epoch >= 9, "{bounds:?}");
     assert_eq!(count_duplicates(&network, 1), 0);
     network.run_slots(40);
     assert_eq!([1, 2].map(|index| count_duplicates(&network, index)), [0, 1]);

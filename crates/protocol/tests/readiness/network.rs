@@ -126,7 +126,9 @@ impl Host {
                 "{data:?} is slashable with {other:?}"
             );
         }
-        self.votes.extend((!signers.is_empty()).then_some((data, signers)));
+        // A restarted node repeats its last votes.
+        let vote = (data, signers);
+        self.votes.extend((!vote.1.is_empty() && !self.votes.contains(&vote)).then_some(vote));
     }
 }
 

@@ -10,7 +10,7 @@ use super::KeyEntry;
 use super::copies::{StoredCopy, Table};
 use super::key_table::create_placeholder;
 use super::record_store::{RecordStore, decode_record};
-use super::slashing_protection::SigningRecord;
+use super::signing_record::SigningRecord;
 use super::vote_bounds::{KeyGroup, KeyState, VoteBounds};
 use crate::StorageError;
 

@@ -14,6 +14,7 @@ mod marker;
 mod migration;
 mod node_record;
 mod record_store;
+mod signing_record;
 mod slashing_protection;
 #[cfg(test)]
 mod tests;

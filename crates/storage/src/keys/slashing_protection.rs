@@ -13,7 +13,8 @@ use cassowary_types::{
 use super::copies::Table;
 use super::key_table::{count_entries, find_or_add_entries, get_public_key};
 use super::record_store::{RecordStore, RecordTrust};
-use super::vote_bounds::{KeyState, VoteBounds, VoteBoundsTable};
+use super::signing_record::SigningRecord;
+use super::vote_bounds::{KeyState, VoteBounds};
 use super::{KeyEntry, KeysError, LastCurrent, ValidatorKey};
 use crate::{DiskJob, StorageError};
 
@@ -25,21 +26,6 @@ const FIRST_EPOCH_WITH_SOURCE: Epoch = 3;
 /// Returns the highest source of a vote in `slot`, which is the source of a chain that finalizes.
 pub fn get_max_source_epoch(slot: Slot) -> Epoch {
     Some(get_epoch(slot)).filter(|it| *it >= FIRST_EPOCH_WITH_SOURCE).map_or(0, |epoch| epoch - 1)
-}
-
-/// Upper bounds of everything that the keys have signed.
-#[derive(Debug, Default, ssz_derive::Encode, ssz_derive::Decode)]
-pub(super) struct SigningRecord {
-    /// No block or PTC vote has been signed for this slot or a later one.
-    pub first_unreserved_slot: Slot,
-    /// A rollback can have removed signatures of earlier slots.
-    pub first_unfenced_slot: Slot,
-    /// A rollback can have removed a vote of any key with an earlier target.
-    pub first_unfenced_epoch: Epoch,
-    /// From this record on, every vote up to this target has the epoch before it as its source. That checkpoint
-    /// fixes the committees, so a key has one slot for its vote on every chain.
-    pub fixed_epoch: Epoch,
-    pub vote_bounds: VoteBoundsTable,
 }
 
 #[derive(Debug)]
@@ -436,6 +422,16 @@ impl SlashingProtection {
             self.store.is_urgent = true;
         }
         granted
+    }
+
+    /// Stores the `encoding` of signed votes with the next write. Their claims must precede the call, so that a later
+    /// process may publish whatever it finds in `get_recent_votes`.
+    pub fn set_recent_votes(&mut self, encoding: Vec<u8>) {
+        self.store.record.recent_votes = encoding;
+    }
+
+    pub fn get_recent_votes(&self) -> &[u8] {
+        &self.store.record.recent_votes
     }
 
     /// Makes the bounds of `validators` cover their votes for `data`.

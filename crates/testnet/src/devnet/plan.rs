@@ -189,8 +189,13 @@ impl Plan {
         let hosts =
             self.processes.iter().zip(Region::draw_sequence(seed)).map(|(process, region)| {
                 let (class, index) = (self.get_class(process), process.member_index);
+                // A signer's nodes are redundant only if they are far apart.
+                let attached_region = process.signer_index.and_then(|signer_index| {
+                    let mut nodes = self.iter_attached_nodes(&self.processes[signer_index]);
+                    Region::iter_in_rotation().nth(nodes.position(|it| it.index == process.index)?)
+                });
                 Host {
-                    region: class.get_region(index).unwrap_or(region),
+                    region: class.get_region(index).or(attached_region).unwrap_or(region),
                     link: class.get_link(index),
                 }
             });

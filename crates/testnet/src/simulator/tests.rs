@@ -165,13 +165,58 @@ fn promises_hold_with_nonces_and_under_a_replay() {
 
 #[test]
 fn shared_signer_signs_nothing_slashable_among_forks_rollbacks_and_a_hostile_node() {
-    let names = "signer_rollbacks hostile_signer_requests partitions";
-    check_seeds(Family::Signer, [1], names);
+    let names = "signer_rollbacks signer_power_losses hostile_signer_requests partitions";
+    check_seeds(Family::Signer, 0..4, names);
 }
 
 #[test]
 fn failure_of_one_node_of_a_signer_costs_at_most_one_slot() {
-    check_seeds(Family::SignerFailover, [1], "signer_kills pauses partitions signer_blocks");
+    check_seeds(Family::SignerFailover, 0..3, "signer_kills pauses partitions signer_blocks");
+}
+
+/// Host 0 has the validators from `key_count` on. The other `node_count` hosts have none.
+fn create_signer_scenario(
+    fixture: FixtureKind,
+    key_count: u32,
+    node_count: usize,
+    faults: Vec<(Duration, Fault)>,
+    fault_slot_count: u64,
+) -> Scenario {
+    Scenario {
+        fixture,
+        roles: (std::iter::once(key_count..128).chain(std::iter::repeat_n(0..0, node_count)))
+            .map(|indices| Role::Validator(indices.collect()))
+            .collect(),
+        boot_node_count: 2,
+        target_peer_count: 12,
+        payload_retention: None,
+        has_builder: false,
+        may_leave_assumptions: false,
+        has_file_backups: false,
+        has_timely_blocks: false,
+        lost_hosts: HostSet::default(),
+        faults,
+        fault_slot_count,
+    }
+}
+
+/// Host 0 finalizes alone. Of the signer's three hosts, two reach only the signer for three epochs.
+#[test]
+fn signer_votes_through_its_one_node_that_has_peers() {
+    let setup = SignerSetup {
+        validators: (0..32).collect(),
+        hosts: HostSet::from_iter(1..4),
+        has_node_tokens: true,
+        missed_slot_limits: vec![(100..190, 1)],
+    };
+    let [isolated, others] = [2..4, 0..2].map(HostSet::from_iter);
+    let faults = vec![
+        (Duration::ZERO, Fault::Signer(SignerFault::Create(setup))),
+        (SLOT_DURATION * 100, Fault::Partition(vec![(isolated, others), (others, isolated)])),
+        (SLOT_DURATION * 196, Fault::Partition(Vec::new())),
+    ];
+    let scenario = create_signer_scenario(FixtureKind::GenesisV2, 32, 3, faults, 199);
+    assert_eq!(Simulation::new(&scenario, 0).unwrap().run_to_end().violation, None);
 }
 
 /// The signer has at least half of the stake, and host 0 the rest. While hosts 0 and 1 are down, the signer's other host loses its
@@ -204,22 +249,7 @@ fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
         ];
         faults.extend(is_restarted.then(|| (get_time(102), crash(2, 8))));
         faults.push((get_time(150), Fault::Partition(Vec::new())));
-        let scenario = Scenario {
-            fixture,
-            roles: [key_count..128, 0..0, 0..0]
-                .map(|indices| Role::Validator(indices.collect()))
-                .into(),
-            boot_node_count: 2,
-            target_peer_count: 12,
-            payload_retention: None,
-            has_builder: false,
-            may_leave_assumptions: false,
-            has_file_backups: false,
-            has_timely_blocks: false,
-            lost_hosts: HostSet::default(),
-            faults,
-            fault_slot_count: 153,
-        };
+        let scenario = create_signer_scenario(fixture, key_count, 2, faults, 153);
         let report = Simulation::new(&scenario, 0).unwrap().run_to_end();
         assert_eq!(report.violation, None, "{fixture:?}, is_restarted {is_restarted}");
         // The heal comes 40 slots after the restarts. The isolated host waits for it, and the other two must not.

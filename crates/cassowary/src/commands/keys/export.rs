@@ -180,6 +180,9 @@ pub fn export_keys(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.remove {
         directory.remove_keys(keys.iter().map(|(_, key)| key));
         directory.write_keys()?;
+        // Release 0.6.0 can open a record without an exported key.
+        record.remove_keys(&public_keys);
+        record.commit_record()?;
         eprintln!("removed {} keys from the keys directory", keys.len());
     } else if has_keystores {
         eprintln!(

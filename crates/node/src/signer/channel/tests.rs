@@ -1,8 +1,11 @@
 use std::os::unix::fs::PermissionsExt;
 
+use cassowary_protocol::signer::SignerEvent;
+use cassowary_types::NetworkConfig;
 use tokio::net::TcpListener;
 
 use super::*;
+use crate::signer::{SignerLink, SignerLinkOptions};
 
 const TEXT: &str = "0123456789abcdef0123456789abcdef";
 
@@ -33,14 +36,20 @@ fn a_token_is_the_same_however_an_editor_saves_it() {
     for text in [format!("{TEXT}\n"), format!("\u{feff}{TEXT}\r\n")] {
         assert_eq!(read_token(text.as_bytes(), 0o600).unwrap(), expected);
     }
-    assert!(read_token(&[[b' '; 16], [0xff; 16]].concat(), 0o400).is_ok());
+    assert!(
+        read_token(&[[b' '; 16], std::array::from_fn(|it| 0xf0 + it as u8)].concat(), 0o400)
+            .is_ok()
+    );
 }
 
 #[test]
-fn a_short_long_or_readable_token_file_is_refused() {
+fn a_short_long_guessable_or_readable_token_file_is_refused() {
     for (contents, mode, expected) in [
         (format!("{}\n", &TEXT[1..]), 0o600, "32 to 4096 bytes"),
         (TEXT.repeat(200), 0o600, "32 to 4096 bytes"),
+        ("correct horse battery staple, and more".into(), 0o600, "look random"),
+        ("the-token-of-our-signer-for-node-1".into(), 0o600, "look random"),
+        ("a".repeat(64), 0o600, "look random"),
         (TEXT.into(), 0o644, "chmod 600"),
     ] {
         let message = read_token(contents.as_bytes(), mode).unwrap_err().to_string();
@@ -83,4 +92,21 @@ async fn a_repeated_message_fails() {
     writer.write_frame(b"vote").await.unwrap();
     assert_eq!(reader.read_frame(4).await.unwrap(), b"vote");
     assert!(reader.read_frame(4).await.is_err());
+}
+
+#[tokio::test]
+async fn a_node_closes_a_connection_on_which_it_has_dropped_a_frame() {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, token) = (socket.local_addr().unwrap().to_string(), SignerToken([1; 32]));
+    // No idle timeout ends the connection first.
+    let config = cassowary_state::ChainBuilder::new(1, 64).get_config().clone();
+    let config = NetworkConfig { slot_duration_ms: 3_600_000, ..config };
+    let (tokens, genesis_root) = ([token.clone()], config.genesis_block_root);
+    let mut link = SignerLink::start(SignerLinkOptions { address, token }, config).unwrap();
+    let _unread = accept_node(socket.accept().await.unwrap().0, &tokens, genesis_root).await;
+    assert!(matches!(link.events.recv().await, Some(SignerEvent::Connected)));
+    // The sockets' buffers take a part of these 256 MiB.
+    (0..4096).for_each(|_| link.send_frame(vec![0; 1 << 16]));
+    let event = tokio::time::timeout(Duration::from_secs(60), link.events.recv()).await;
+    assert!(matches!(event, Ok(Some(SignerEvent::Disconnected))));
 }

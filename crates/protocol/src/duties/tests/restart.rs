@@ -2,8 +2,9 @@
 
 use cassowary_storage::MemoryDisk;
 
-use super::cluster::{Cluster, Node};
+use super::cluster::{Cluster, Message, Node};
 use super::*;
+use crate::Pools;
 
 fn restart_node(cluster: &mut Cluster, index: usize, has_marker: bool) {
     let keys_disk = cluster.nodes[index].keys_disk.copy_synced();
@@ -12,6 +13,11 @@ fn restart_node(cluster: &mut Cluster, index: usize, has_marker: bool) {
 
 fn get_reason(cluster: &Cluster, index: usize) -> Option<NotSigningReason> {
     cluster.nodes[index].duties.get_signing_status().reason
+}
+
+/// A restarted node also repeats the last of its `old_votes`.
+fn find_new_vote_slot(cluster: &Cluster, index: usize, old_votes: &[AttestationData]) -> Slot {
+    get_votes(cluster, index).iter().find(|vote| !old_votes.contains(vote)).unwrap().slot
 }
 
 fn has_signed(cluster: &Cluster, index: usize) -> bool {
@@ -46,9 +52,10 @@ fn a_restart_with_a_marker_costs_no_vote_but_does_not_shorten_an_earlier_wait() 
     cluster.nodes[1].restart(backup, cluster.time, false);
     cluster.run_until(104);
     (0..2).for_each(|index| restart_node(&mut cluster, index, true));
-    cluster.published.clear();
+    let old_votes = [0, 1].map(|index| get_votes(&cluster, index));
     cluster.run_until(130);
-    assert_eq!([0, 1].map(|index| get_votes(&cluster, index)[0].slot), [104, 128]);
+    let slots = [0, 1].map(|index| find_new_vote_slot(&cluster, index, &old_votes[index]));
+    assert_eq!(slots, [104, 128]);
     cluster.assert_nothing_is_slashable();
 }
 
@@ -60,9 +67,9 @@ fn a_reboot_costs_the_epoch_only_if_its_committees_can_still_change() {
         // No vote of epoch 2 has epoch 1 as its source.
         cluster.run_until(if node_count == 2 { 36 } else { 69 });
         restart_node(&mut cluster, 0, has_marker);
-        cluster.published.clear();
+        let old_votes = get_votes(&cluster, 0);
         cluster.run_until(98);
-        assert_eq!(get_votes(&cluster, 0)[0].slot, expected_slot);
+        assert_eq!(find_new_vote_slot(&cluster, 0, &old_votes), expected_slot);
     }
 }
 
@@ -161,4 +168,52 @@ fn overdue_votes_the_current_vote_and_the_next_proposal_share_one_sync() {
     node.keys_disk.fail_after(3);
     assert_eq!(node.poll_duties(now).iter().filter(|(topic, _)| is_subnet(*topic)).count(), 5);
     assert_eq!(node.duties.get_keys().get_last_signed_slot(), Some(15));
+}
+
+#[test]
+fn votes_that_were_recorded_but_not_sent_are_sent_after_a_restart_or_a_pause() {
+    for is_restart in [true, false] {
+        let mut cluster = Cluster::new(2, 1024);
+        cluster.run_until(40);
+        let is_lost =
+            |it: &Message| it.sender == 0 && (is_subnet(it.topic) || it.topic == Topic::Aggregate);
+        cluster.links = Box::new(move |message, _| (!is_lost(message)).then_some(Duration::ZERO));
+        cluster.published.clear();
+        while get_votes(&cluster, 0).is_empty() {
+            cluster.run_step();
+        }
+        let lost_vote = get_votes(&cluster, 0)[0];
+        cluster.links = Box::new(|_, _| Some(Duration::ZERO));
+        if is_restart {
+            restart_node(&mut cluster, 0, true);
+        } else {
+            let node = &mut cluster.nodes[0];
+            node.duties.disable(&node.chain);
+            node.pools = Pools::new();
+            node.duties.register_validators(&mut node.pools);
+            node.duties.enable(SigningPermit::default(), &node.chain).unwrap();
+        }
+        cluster.run_until(45);
+        let state = cluster.nodes[1].chain.get_head_state();
+        let mut positions = 0..state.get_committee(lost_vote.slot).unwrap().len();
+        assert!(positions.all(|it| state.has_included_vote(lost_vote.slot, it)), "{is_restart}");
+        cluster.assert_nothing_is_slashable();
+    }
+}
+
+#[test]
+fn votes_of_a_downtime_are_cast_although_a_process_has_stopped_before_it_cast_them() {
+    let mut cluster = Cluster::new(2, 1024);
+    cluster.run_until(40);
+    let node = &mut cluster.nodes[0];
+    node.duties.disable(&node.chain);
+    cluster.run_until(46);
+    // That process had its answer in slot 45.
+    let permit =
+        SigningPermit { first_missed_slot: Some(45), answer_slot: 46, ..Default::default() };
+    let node = &mut cluster.nodes[0];
+    node.duties.enable(permit, &node.chain).unwrap();
+    cluster.run_until(49);
+    let slots = Vec::from_iter(get_votes(&cluster, 0).iter().map(|vote| vote.slot));
+    assert!((40..46).all(|slot| slots.contains(&slot)), "{slots:?}");
 }

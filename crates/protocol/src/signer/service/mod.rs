@@ -22,7 +22,7 @@ pub use self::sessions::SessionId;
 use self::sessions::{Session, Voters, count_nodes};
 use super::signing::has_possible_epochs;
 use super::wire::*;
-use super::{KeyList, Signer};
+use super::{KeyList, NotSigningReason, Signer, SigningStatus};
 use crate::readiness::limits::MAX_CLOCK_LEAD_SLOTS;
 use crate::votes::{DutyMessage, LocalSigners};
 
@@ -81,6 +81,13 @@ impl SignerService {
 
     pub fn get_signer(&self) -> &Signer {
         &self.signer
+    }
+
+    pub fn get_status(&self) -> SigningStatus {
+        match self.permit_state.is_clock_disputed {
+            true => self.signer.get_status().stop_all(NotSigningReason::SignerClock),
+            false => self.signer.get_status(),
+        }
     }
 
     /// For changes of the keys. The next `poll` tells the nodes.
@@ -205,6 +212,7 @@ impl SignerService {
         let slot = self.config.get_slot_at(now);
         if std::mem::replace(&mut self.clock_slot, slot) != slot {
             self.sessions.values_mut().for_each(Session::begin_slot);
+            self.update_lagging_nodes(now);
             self.has_new_assignments = true;
         }
         self.signer.apply_job_results()?;
@@ -216,7 +224,7 @@ impl SignerService {
         self.update_permit(now)?;
         self.signer.advance_to_slot(slot);
         self.handle_requests(now);
-        self.broadcast_messages();
+        self.broadcast_messages(now);
         self.send_key_list();
         self.send_status(now);
         Ok(())
@@ -246,7 +254,7 @@ impl SignerService {
         if self.signer.is_status_outdated(slot) || last_source_epoch != source_epoch {
             self.signer.update_status(slot, source_epoch, std::iter::empty());
         }
-        let (status, quorum_start_slot) = (self.signer.get_status(), self.get_quorum_start_slot());
+        let (status, quorum_start_slot) = (self.get_status(), self.get_quorum_start_slot());
         let tunnels = Vec::from_iter(self.sessions.values().map(|it| self.list_tunnels(it, now)));
         for (session, tunnel_session_ids) in self.sessions.values_mut().zip(tunnels) {
             let status = session.find_mismatch(config).map_or(status, |it| status.stop_all(it));

@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 
 use cassowary_storage::{LastCurrent, NodeRecord, SlashingProtection, StorageError};
-use cassowary_types::{Epoch, NetworkConfig, Slot, Timestamp};
+use cassowary_types::{Epoch, NetworkConfig, Slot, Timestamp, get_epoch};
 
 use super::SignerService;
 use super::sessions::{Session, Voters, count_nodes};
 use crate::readiness::limits::{MAX_CLOCK_LEAD_SLOTS, get_max_call_gap};
 use crate::readiness::{Clocks, awaits_quorum};
-use crate::signer::{FenceEvidence, SigningPermit};
+use crate::signer::{FenceEvidence, NotSigningReason, SigningPermit};
 
 /// After a start, the nodes get this many twelfths of a slot to connect, so that the first is not a majority.
 const CONNECTION_TWELFTHS: u32 = 2;
@@ -28,6 +28,8 @@ pub struct PermitState {
     last_answer_time: Timestamp,
     /// The last slot in which the marker was written, and the operator's consent was looked for.
     polled_slot: Option<Slot>,
+    /// The last result of `SignerService::is_clock_disputed`.
+    pub is_clock_disputed: bool,
 }
 
 impl PermitState {
@@ -44,6 +46,7 @@ impl PermitState {
             last_call_time: now,
             last_answer_time: now,
             polled_slot: None,
+            is_clock_disputed: false,
         }
     }
 
@@ -75,14 +78,50 @@ impl SignerService {
         (self.permit_state.start_time, self.permit_state.is_launch) = (now, false);
     }
 
+    /// Returns whether the clock has jumped since the marker was last written.
+    fn has_clock_jumped(&self, now: Timestamp) -> bool {
+        let node_record = &self.permit_state.node_record;
+        let clocks = Clocks { system_time: now, boot_time: node_record.read_boot_time() };
+        // A node was the last to write the marker of a directory that has just moved to the signer.
+        let last_current = self.signer.keys.get_last_current().or(node_record.get_last_current());
+        last_current.is_some_and(|last| clocks.has_jumped(&self.config, last))
+    }
+
+    /// Returns whether the fence rests on a clock that can be slow. Lost signatures would then be in its future. One
+    /// current node with a later clock is enough, since the nodes that agree with a slow clock can be hostile.
+    fn is_clock_disputed(&self, now: Timestamp) -> bool {
+        let (config, keys) = (&self.config, &self.signer.keys);
+        let live_sessions = self.sessions.values().filter(|it| it.is_live(config, now));
+        let later_sessions =
+            live_sessions.clone().filter(|it| it.get_clock_lead() > get_max_call_gap(config));
+        (later_sessions.clone().any(|session| session.report.has_answer)
+            || 2 * count_nodes(later_sessions) > count_nodes(live_sessions))
+            && (!keys.is_current()
+                || get_epoch(config.get_slot_at(now)) < keys.get_first_unfenced_epoch()
+                || (self.signer.get_permit().is_none() && self.has_clock_jumped(now)))
+    }
+
     pub(super) fn update_permit(&mut self, now: Timestamp) -> Result<(), StorageError> {
+        let is_clock_disputed = self.is_clock_disputed(now);
+        if is_clock_disputed && !self.permit_state.is_clock_disputed {
+            tracing::warn!("a node's clock is later, and the record can lack signatures; waiting");
+        }
+        self.permit_state.is_clock_disputed = is_clock_disputed;
+        if is_clock_disputed {
+            // The next fence counts from the end of the dispute.
+            self.restart_wait(now);
+            return Ok(());
+        }
         let (config, state) = (&self.config, &mut self.permit_state);
         let voters = Voters::select(&self.sessions, config, now);
-        let live_sessions =
-            || self.sessions.values().filter(|session| session.is_live(config, now));
-        let agreeing_sessions = live_sessions().filter(|it| it.find_mismatch(config).is_none());
+        // A fast clock would lock the keys out. Only a node with its answer knows the time.
+        let disagreeing_sessions = self.sessions.values().filter(|it| {
+            it.is_live(config, now)
+                && it.report.has_answer
+                && it.find_mismatch(config) == Some(NotSigningReason::SignerClock)
+        });
         let has_answer = voters.have_answer()
-            && 2 * count_nodes(agreeing_sessions) >= count_nodes(live_sessions())
+            && count_nodes(voters.iter_sessions()) >= count_nodes(disagreeing_sessions)
             && now >= state.get_settle_time(config);
         if !has_answer {
             // Without a node, a duplicate of a key that is being observed would not show.
@@ -128,14 +167,12 @@ impl SignerService {
 
     /// Records the fence unless the record is current. The clock is up to `clock_lag` behind those of the nodes.
     fn grant_permit(&mut self, clocks: Clocks, clock_lag: Timestamp) -> Result<(), StorageError> {
+        let needs_fence = self.has_clock_jumped(clocks.system_time);
         let (config, state, keys) = (&self.config, &mut self.permit_state, &mut self.signer.keys);
         let start_time = state.start_time + clock_lag;
         let is_launch = state.is_launch && start_time < config.get_slot_start(0);
         let last_lost_slot =
             (!is_launch).then(|| config.get_slot_at(start_time) + MAX_CLOCK_LEAD_SLOTS);
-        // A node was the last to write the marker of a directory that has just moved to the signer.
-        let last_current = keys.get_last_current().or(state.node_record.get_last_current());
-        let needs_fence = last_current.is_some_and(|last| clocks.has_jumped(config, last));
         if let Some(slot) = last_lost_slot.filter(|_| needs_fence || !keys.is_current()) {
             keys.fence_whole_epoch(slot);
         }

@@ -16,6 +16,8 @@ const MAX_SLOT_REQUEST_COUNT: usize = 64;
 const MAX_WAIT_SLOTS: u32 = 2;
 /// For this many twelfths of a slot, a request yields to a minority of nodes with a better chain.
 const YIELD_TWELFTHS: u32 = 1;
+/// For this many twelfths of a slot, only one node has a sync vote or a PTC vote.
+const PUBLICATION_TWELFTHS: u32 = 4;
 
 #[derive(Debug)]
 struct WaitingRequest {
@@ -28,11 +30,22 @@ struct WaitingRequest {
 }
 
 #[derive(Debug, Default)]
+struct DutyResult {
+    /// Those that are durable.
+    messages: Vec<SignedMessage>,
+    /// The one node that gets a sync vote or a PTC vote at first. Nodes in two regions would give it to two collectors,
+    /// whose sums no block could merge.
+    publisher: Option<SessionId>,
+    /// When the other nodes get it. They publish it only if gossip has not brought it.
+    fallback_time: Option<Timestamp>,
+}
+
+#[derive(Debug, Default)]
 pub struct Requests {
     /// Oldest first.
     waiting: Vec<WaitingRequest>,
-    /// The duties that have been signed, with those of their messages that are durable.
-    results: BTreeMap<(Slot, Duty), Vec<SignedMessage>>,
+    /// The duties that have been signed.
+    results: BTreeMap<(Slot, Duty), DutyResult>,
 }
 
 impl Requests {
@@ -98,10 +111,11 @@ impl SignerService {
             .retain(|(slot, _), _| slot.abs_diff(clock_slot) <= MAX_OVERDUE_SLOT_COUNT);
         for waiting in std::mem::take(&mut self.requests.waiting) {
             let key @ (_, duty) = waiting.request.get_duty();
-            if let Some(messages) = self.requests.results.get(&key) {
+            if let Some(result) = self.requests.results.get(&key) {
                 // The node can have connected since, or have lacked the block that a vote names.
-                let messages = messages.iter().cloned().map(SignerMessage::Signed);
-                if let Some(session) = self.sessions.get_mut(&waiting.session_id) {
+                let messages = result.messages.iter().cloned().map(SignerMessage::Signed);
+                let session = self.sessions.get_mut(&waiting.session_id);
+                if let Some(session) = session.filter(|_| result.publisher.is_none()) {
                     session.unsent_messages.extend(messages);
                 }
                 count_request("repeated");
@@ -114,7 +128,11 @@ impl SignerService {
             } else {
                 let result = self.signer.sign_request(waiting.request, clock_slot);
                 if result.is_ok() && duty.has_one_result() {
-                    self.requests.results.insert(key, Vec::new());
+                    let is_collected = matches!(duty, Duty::SyncVote | Duty::PtcVote);
+                    let publisher = is_collected.then_some(waiting.session_id);
+                    self.requests
+                        .results
+                        .insert(key, DutyResult { publisher, ..Default::default() });
                 }
                 count_request(result.map_or_else(Refusal::get_name, |()| "signed"));
             }
@@ -187,26 +205,51 @@ impl SignerService {
     }
 
     /// Queues each message whose record is durable for every node, since the one that has asked can fail.
-    pub(super) fn broadcast_messages(&mut self) {
+    pub(super) fn broadcast_messages(&mut self, now: Timestamp) {
+        let fallback_delay = self.config.get_slot_duration() * PUBLICATION_TWELFTHS / 12;
         while let Some(message) = self.signer.take_message() {
-            let key @ (_, duty) = message.get_duty();
-            // A node that fetched each block through its tunnel would never have the best chain.
-            let is_receiver = |it: &&mut Session| {
-                it.report.has_answer
-                    || !duty.needs_permit()
-                    || (duty == Duty::Block && it.needs_tunnel())
-            };
-            for session in self.sessions.values_mut().filter(is_receiver) {
-                session.unsent_messages.push(SignerMessage::Signed(message.clone()));
+            let mut result = self.requests.results.get_mut(&message.get_duty());
+            let publisher = result.as_ref().and_then(|result| result.publisher);
+            send_message(&mut self.sessions, &message, |id| publisher.is_none_or(|it| it == id));
+            if let Some(result) = &mut result {
+                result.fallback_time = publisher.map(|_| now + fallback_delay);
+                result.messages.push(message);
             }
-            if let Some(messages) = self.requests.results.get_mut(&key) {
-                messages.push(message);
+        }
+        for DutyResult { messages, publisher, fallback_time } in self.requests.results.values_mut()
+        {
+            let is_connected = publisher.is_some_and(|id| self.sessions.contains_key(&id));
+            if fallback_time.take_if(|time| *time <= now || !is_connected).is_some() {
+                let publisher = publisher.take();
+                for message in messages {
+                    send_message(&mut self.sessions, message, |id| publisher != Some(id));
+                }
             }
         }
     }
 
-    /// Yields the times at which a request can stop waiting without a message.
+    /// Yields the times at which a request can stop waiting without a message, or a result is sent again.
     pub(super) fn iter_request_deadlines(&self) -> impl Iterator<Item = Timestamp> {
-        self.requests.waiting.iter().flat_map(|it| [it.due_time, self.get_yield_end(it)])
+        let fallback_times = self.requests.results.values().filter_map(|it| it.fallback_time);
+        let waiting = self.requests.waiting.iter();
+        waiting.flat_map(|it| [it.due_time, self.get_yield_end(it)]).chain(fallback_times)
+    }
+}
+
+/// Queues `message` for each of `sessions` that `is_selected` and can use it.
+fn send_message(
+    sessions: &mut BTreeMap<SessionId, Session>,
+    message: &SignedMessage,
+    is_selected: impl Fn(SessionId) -> bool,
+) {
+    let (_, duty) = message.get_duty();
+    for (_, session) in sessions.iter_mut().filter(|(id, _)| is_selected(**id)) {
+        // A node that fetched each block through its tunnel would never have the best chain.
+        if session.report.has_answer
+            || !duty.needs_permit()
+            || (duty == Duty::Block && session.needs_tunnel())
+        {
+            session.unsent_messages.push(SignerMessage::Signed(message.clone()));
+        }
     }
 }

@@ -66,6 +66,8 @@ pub struct Session {
     pub tunnel_usage: BTreeMap<u64, (usize, usize)>,
     /// The consecutive slots at whose start the node had no answer.
     pub unanswered_slot_count: Slot,
+    /// The slots for which the node keeps its tunnel after its head has lagged.
+    pub remaining_tunnel_slots: Slot,
     pub has_key_list: bool,
     pub last_status: Option<(StatusMessage, Timestamp)>,
     pub unsent_messages: Vec<SignerMessage>,

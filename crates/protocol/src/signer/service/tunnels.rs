@@ -1,13 +1,16 @@
-//! Forwards the requests and responses between a node that gets no answer and the signer's other nodes.
+//! Forwards the requests and responses between a node that gets no answer or no blocks, and the signer's other nodes.
 
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{NetworkConfig, Slot, Timestamp};
 
 use super::SignerService;
-use super::sessions::{Session, SessionId, count_nodes};
+use super::sessions::{Session, SessionId, Voters, count_nodes};
 use crate::signer::wire::{SignerMessage, TunnelMessage};
 
 /// A node has this many slots for its answer, which covers two nonce lifetimes. A usual restart needs no tunnel.
 pub(super) const MAX_UNANSWERED_SLOT_COUNT: Slot = 8;
+/// A node whose head is further behind that of another one gets a tunnel for an epoch.
+const MAX_HEAD_LAG_SLOTS: Slot = 4;
 /// What one session receives in a slot, in equal shares from the other nodes. The signer drops the rest, whose requests
 /// then time out.
 pub(super) const MAX_SLOT_MESSAGE_COUNT: usize = 64;
@@ -15,7 +18,8 @@ const MAX_SLOT_BYTES: usize = 16 << 20;
 
 impl Session {
     pub fn needs_tunnel(&self) -> bool {
-        self.unanswered_slot_count > MAX_UNANSWERED_SLOT_COUNT && !self.report.has_answer
+        (self.unanswered_slot_count > MAX_UNANSWERED_SLOT_COUNT && !self.report.has_answer)
+            || self.remaining_tunnel_slots > 0
     }
 
     fn has_tunnel_to(&self, other: &Self, config: &NetworkConfig, now: Timestamp) -> bool {
@@ -26,6 +30,20 @@ impl Session {
 }
 
 impl SignerService {
+    /// Call it at the start of each slot. A node that is cut off stays current, and only with the blocks of the others
+    /// can it confirm their source.
+    pub(super) fn update_lagging_nodes(&mut self, now: Timestamp) {
+        let voters = Voters::select(&self.sessions, &self.config, now);
+        let best_slot = voters.iter_sessions().map(|it| it.report.head_slot).max().unwrap_or(0);
+        for Session { report, remaining_tunnel_slots, .. } in self.sessions.values_mut() {
+            let is_lagging = best_slot.saturating_sub(report.head_slot) > MAX_HEAD_LAG_SLOTS;
+            *remaining_tunnel_slots = match report.has_answer && is_lagging {
+                true => SLOTS_PER_EPOCH,
+                false => remaining_tunnel_slots.saturating_sub(1),
+            };
+        }
+    }
+
     pub(super) fn list_tunnels(&self, session: &Session, now: Timestamp) -> Vec<SessionId> {
         let others =
             self.sessions.iter().filter(|it| session.has_tunnel_to(it.1, &self.config, now));

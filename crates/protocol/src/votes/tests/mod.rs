@@ -485,6 +485,16 @@ fn single_votes_complete_a_block_whose_aggregates_overlap() {
 }
 
 #[test]
+fn a_vote_that_a_sum_has_replaced_still_completes_a_block_after_an_overlap() {
+    let mut fixture = Fixture::new(1024, 1);
+    for seats in [0..100, 0..200, 100..512] {
+        let vote = sign_sync_vote(&fixture.builder, 1, seats);
+        assert_eq!(fixture.submit(Topic::SyncVote, &vote), Accept);
+    }
+    assert_eq!(fixture.pack_body().sync_aggregate.sync_committee_bits.num_set_bits(), 512);
+}
+
+#[test]
 fn only_a_higher_bid_is_kept_and_forwarded() {
     let mut fixture = Fixture::new(64, 2);
     for (value, expected) in [(5, Accept), (4, Ignore), (6, Accept), (7, Accept), (8, Accept)] {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use cassowary_links::Region;
 use cassowary_protocol::signer::{SessionId, SignerEvent, SignerService};
 use cassowary_storage::{
     BootTime, CONSENT_FILE, Disk, DiskJob, KeyStore, Machine, ManualBootClock, MemoryDisk,
@@ -119,7 +120,10 @@ pub struct SignerMachine {
 }
 
 impl SignerMachine {
-    pub fn new(setup: SignerSetup, world: &World) -> Result<Self> {
+    pub fn new(setup: SignerSetup, world: &mut World) -> Result<Self> {
+        for (host, region) in setup.hosts.iter_hosts().zip(Region::iter_in_rotation()) {
+            world.network.links.set_region(host, region);
+        }
         let (disk, markers, boot_clock, connection_times) = Default::default();
         let mut machine = Self {
             checker: SignerChecker::new(&setup, world.fixture),

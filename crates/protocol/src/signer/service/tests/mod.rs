@@ -1,5 +1,7 @@
 //! A `SignerService` with scripted nodes. The simulator's `signer` families run it with real ones.
 
+mod faulty_nodes;
+
 use std::time::Duration;
 
 use cassowary_state::ChainBuilder;
@@ -34,6 +36,8 @@ struct Harness {
     reports: [Option<NodeReport>; 3],
     /// By how much the nodes' clocks are ahead of `now`.
     clock_lead: Duration,
+    /// By session: a further offset of its clock.
+    clock_offsets_ms: [i64; 3],
 }
 
 fn create_report(justified_epoch: Epoch) -> NodeReport {
@@ -68,6 +72,13 @@ fn request_block(slot: Slot, fork: u8) -> NodeMessage {
     NodeMessage::Request(SignRequest::Block(block.into()))
 }
 
+fn request_sync_vote(fork: u8) -> NodeMessage {
+    let (members, beacon_block_root) =
+        (vec![Member { position: 0, index: 0, subnet: 0 }], Root::repeat_byte(fork));
+    let request = SyncVoteRequest { slot: SLOT, beacon_block_root, members };
+    NodeMessage::Request(SignRequest::SyncVote(request))
+}
+
 fn list_votes(messages: &[(SessionId, SignedMessage)]) -> Vec<(SessionId, AttestationData)> {
     let get_vote = |(session_id, message): &(SessionId, SignedMessage)| match message {
         SignedMessage::Vote(vote) => Some((*session_id, vote.attestation.data)),
@@ -94,6 +105,7 @@ impl Harness {
             service: SignerService::new(config.clone(), store, token_count, now),
             reports: NODES.map(|_| Some(create_report(9))),
             clock_lead: Duration::ZERO,
+            clock_offsets_ms: [0; 3],
             config,
             keys,
             disk,
@@ -142,7 +154,8 @@ impl Harness {
     /// Sends the reports, runs the disk jobs, and returns what the signer has signed.
     fn run_step(&mut self) -> Vec<(SessionId, SignedMessage)> {
         for (session_id, report) in NODES.into_iter().zip(self.reports.clone()) {
-            let time_ms = (self.now + self.clock_lead).as_millis() as u64;
+            let time_ms = ((self.now + self.clock_lead).as_millis() as u64)
+                .saturating_add_signed(self.clock_offsets_ms[session_id as usize]);
             let report = report.map(|report| NodeMessage::Report(NodeReport { time_ms, ..report }));
             self.send_messages(session_id, Vec::from_iter(report));
         }
@@ -181,7 +194,7 @@ impl Harness {
     }
 
     fn get_reason_name(&self) -> Option<&'static str> {
-        self.service.get_signer().get_status().reason.map(|reason| reason.get_name())
+        self.service.get_status().reason.map(|reason| reason.get_name())
     }
 }
 
@@ -245,11 +258,9 @@ fn a_node_that_lacks_the_payload_or_has_just_started_does_not_build_the_block() 
 fn sync_vote_that_was_requested_before_the_payload_is_signed() {
     let mut harness = Harness::new(1);
     harness.reports[1..].fill(Some(NodeReport { is_head_full: true, ..create_report(9) }));
-    let members = vec![Member { position: 0, index: 0, subnet: 0 }];
-    let request = SyncVoteRequest { slot: SLOT, beacon_block_root: Root::ZERO, members };
-    let mut messages = harness.exchange(0, NodeMessage::Request(SignRequest::SyncVote(request)));
-    messages.extend(harness.run_until(SLOT, 4));
-    assert_eq!(messages.len(), NODES.len());
+    let mut messages = harness.exchange(0, request_sync_vote(0));
+    messages.extend(harness.run_until(SLOT, 3));
+    assert_eq!(messages.len(), 1);
 }
 
 #[test]

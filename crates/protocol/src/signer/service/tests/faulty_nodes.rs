@@ -1,0 +1,79 @@
+//! Nodes that fail, or whose clocks differ from the signer's.
+
+use super::*;
+use crate::signer::PtcVoteRequest;
+
+const HOUR_MS: i64 = 3_600_000;
+
+#[test]
+fn a_collected_vote_reaches_the_other_nodes_only_after_a_delay_or_a_disconnection() {
+    let data = cassowary_types::PayloadAttestationData { slot: SLOT, ..Default::default() };
+    let members = vec![Member { position: 0, index: 0, subnet: 0 }];
+    let ptc_request = NodeMessage::Request(SignRequest::PtcVote(PtcVoteRequest { data, members }));
+    let list_receivers = |messages: Vec<_>| Vec::from_iter(messages.into_iter().map(|(id, _)| id));
+    for request in [ptc_request, request_sync_vote(1)] {
+        for is_disconnected in [false, true] {
+            let mut harness = Harness::new(3);
+            harness.run_until(SLOT, 4);
+            let messages = [1, 0, 2].map(|node| harness.exchange(node, request.clone())).concat();
+            assert_eq!(list_receivers(messages), [1]);
+            assert_eq!(harness.run_until(SLOT, if is_disconnected { 5 } else { 7 }), []);
+            if is_disconnected {
+                harness.service.remove_session(1);
+            }
+            let messages = harness.run_until(SLOT, if is_disconnected { 6 } else { 8 });
+            assert_eq!(list_receivers(messages), [0, 2]);
+        }
+    }
+}
+
+#[test]
+fn a_vote_that_no_node_has_received_is_sent_after_a_restart() {
+    let (mut harness, data) = (Harness::new(1), create_data(SLOT, 9, 1));
+    assert!(harness.signs_vote(data, 0));
+    harness.restart();
+    harness.run_until(SLOT + 1, 0);
+    let votes = list_votes(&harness.exchange(0, request_vote(create_data(SLOT + 1, 9, 1), 1)));
+    assert!(NODES.iter().all(|node| votes.contains(&(*node, data))), "{votes:?}");
+}
+
+#[test]
+fn two_waiting_nodes_with_wrong_clocks_do_not_stop_the_third() {
+    for offset_ms in [-HOUR_MS, HOUR_MS] {
+        let mut harness = Harness::new(3);
+        harness.reports[1..].fill(Some(NodeReport { has_answer: false, ..create_report(9) }));
+        harness.clock_offsets_ms = [0, offset_ms, offset_ms];
+        harness.run_until(SLOT + 10, 0);
+        assert!(harness.signs_vote(create_data(SLOT + 10, 9, 1), 0));
+        harness.restart();
+        harness.run_until(SLOT + 11, 0);
+        assert!(harness.signs_vote(create_data(SLOT + 11, 9, 1), 1));
+    }
+}
+
+/// The signer's clock is an hour slow, and the nodes that agree with it are hostile.
+#[test]
+fn a_restored_signer_waits_for_one_current_node_or_most_nodes_with_a_later_clock() {
+    for (clock_offsets_ms, has_answer) in [([0, 0, HOUR_MS], true), ([0, HOUR_MS, HOUR_MS], false)]
+    {
+        let mut harness = Harness::new(3);
+        harness.roll_back(harness.disk.copy_synced());
+        harness.reports[1..].fill(Some(NodeReport { has_answer, ..create_report(9) }));
+        harness.clock_offsets_ms = clock_offsets_ms;
+        harness.run_until(SLOT + 8, 0);
+        assert_eq!(harness.exchange(0, request_block(SLOT + 8, 2)), []);
+        assert_eq!(harness.get_reason_name(), Some("signer_clock"));
+        harness.clock_offsets_ms = [0; 3];
+        harness.run_until(SLOT + 12, 0);
+        assert_ne!(harness.exchange(0, request_block(SLOT + 12, 2)), []);
+    }
+}
+
+#[test]
+fn two_current_nodes_with_other_upgrades_do_not_stop_the_third() {
+    let mut harness = Harness::new(3);
+    let report = NodeReport { schedule_digest: Root::repeat_byte(1), ..create_report(9) };
+    harness.reports[1..].fill(Some(report));
+    harness.run_until(SLOT + 10, 0);
+    assert!(harness.signs_vote(create_data(SLOT + 10, 9, 1), 0));
+}
