@@ -48,7 +48,9 @@ fn create_builder(has_schedule: bool) -> ChainBuilder {
 /// Returns a disk with the common blocks and then `blocks`.
 fn create_disk(config: &NetworkConfig, blocks: &[BuiltBlock]) -> Arc<MemoryDisk> {
     let disk = Arc::<MemoryDisk>::default();
-    let mut chain = Chain::open(config.clone(), create_store(disk.clone(), &COMMON.0)).unwrap();
+    let store = ChainStore::open(disk.clone(), config).unwrap();
+    store.initialize(COMMON.0.get_anchor()).unwrap();
+    let mut chain = Chain::open(config.clone(), store).unwrap();
     import_blocks(&mut chain, COMMON.1.iter().chain(blocks));
     disk
 }
@@ -147,9 +149,10 @@ fn dropped_branch_stays_dropped_at_later_starts() {
     let (mut old, mut new) = (create_builder(false), create_builder(true));
     let old_blocks = build_long_branch(&mut old);
     let disk = create_disk(old.get_config(), &old_blocks);
-    let slot = old.get_state().get_slot() + 1;
+    let slot = old.get_state().get_slot() + 128;
+    let slots = (UPGRADE_SLOT + 100..slot).step_by(100);
     let mut node = open_node(new.get_config(), &disk, slot, slot / 32).unwrap();
-    import_blocks(node.get_chain_mut(), &build_blocks(&mut new, slot..slot + 4));
+    import_blocks(node.get_chain_mut(), &build_blocks(&mut new, slots));
     drop(node);
     let node = open_node(new.get_config(), &disk, slot + 4, slot / 32).unwrap();
     assert_eq!(node.get_chain().get_head().root, new.get_head_root());
