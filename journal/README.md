@@ -585,12 +585,6 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F770](bugs/F770-migration-blocks-api-and-signals.md): The migration blocked the API and signals, and needed more space than documented (fixed)
 - [F831](bugs/F831-kept-export-file-is-not-synced.md): A rerun of `history export` kept a file without syncing it (fixed)
 - [F832](bugs/F832-transient-read-error-deletes-data.md): One failed read deleted a payload (fixed)
-- [F442](bugs/F442-builder-key-file.md): A killed `register-builder` left a partial or unsynced key file (fixed)
-- [F443](bugs/F443-refunded-deposit-succeeds.md): ==> journal/bugs/F443-refunded-deposit-succeeds.md <==
-A refunded deposit exited with 0
-
-==> journal/bugs/F443-repeated-pending-deposit.md <==
-A deposit that was refunded was reported as a success (fixed)
 - [F723](bugs/F723-set-owner-fails-for-all-keys.md): One key with an owner made `set-owner` fail for its whole directory (fixed)
 - [F731](bugs/F731-wallet-fee.md): The wallet paid a fee that was not the network's (fixed)
 - [F744](bugs/F744-accepted-operations-never-reach-a-block.md): Accepted operations stayed in one node's pool (fixed)
