@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cassowary_state::{BeaconState, complete_block};
 use cassowary_types::share::encode_graffiti;
-use cassowary_types::{BeaconBlock, BeaconBlockBody, PayloadStatus, Root, Slot};
+use cassowary_types::{BeaconBlock, BeaconBlockBody, EPOCHS_PER_PERIOD, PayloadStatus, Root, Slot};
 
 use super::DutyError;
 use super::link::SignerLink;
@@ -65,6 +65,16 @@ pub fn find_proposal(
     Ok(is_due.then_some(request))
 }
 
+/// Returns whether a block newly justifies the last epoch of the period before its own. Any period can start an upgrade
+/// that a part of the stake misses. The remedy drops one side's blocks, and a key that has used such a source
+/// could not vote on the other side.
+fn justifies_previous_period(pre_state: &BeaconState, post_state: &BeaconState) -> bool {
+    let epoch = pre_state.get_epoch();
+    let [before, after] =
+        [pre_state, post_state].map(|it| it.get_unrealized_justified_checkpoint().epoch);
+    epoch.is_multiple_of(EPOCHS_PER_PERIOD) && before < after && after < epoch
+}
+
 pub fn build_block(
     chain: &mut Chain,
     pools: &Pools,
@@ -95,6 +105,16 @@ pub fn build_block(
     let complete = |mut block: BeaconBlock| {
         let mut post_state = BeaconState::clone(&state);
         complete_block(&mut post_state, &mut block, config)?;
+        if justifies_previous_period(&state, &post_state) {
+            block.body.attestations = (block.body.attestations.iter())
+                .filter(|vote| vote.data.target.epoch == state.get_epoch())
+                .cloned()
+                .collect::<Vec<_>>()
+                .try_into()
+                .unwrap_or_default();
+            post_state = BeaconState::clone(&state);
+            complete_block(&mut post_state, &mut block, config)?;
+        }
         post_state.check_justification()?;
         Ok::<_, DutyError>(Arc::new(block))
     };

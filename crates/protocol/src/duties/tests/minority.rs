@@ -1,4 +1,4 @@
-//! Validators that have two thirds of the current weight, but no majority of the finalized one.
+//! Justifications that validators must not take as their source.
 
 use cassowary_types::get_start_slot;
 
@@ -24,4 +24,15 @@ fn find_highest_source(slashed_count: usize) -> Epoch {
 #[test]
 fn validators_sign_no_source_that_half_of_the_finalized_stake_has_justified() {
     assert_eq!([64, 63].map(|slashed_count| find_highest_source(slashed_count) > 0), [false, true]);
+}
+
+/// Exactly two thirds vote, so each epoch is justified by the next one's first block.
+#[test]
+fn last_epoch_of_a_period_is_not_justified_by_blocks_that_an_upgrade_can_drop() {
+    let mut cluster = Cluster::new(1, 384);
+    cluster.time = cluster.builder.get_config().get_slot_start(get_start_slot(251));
+    cluster.nodes = vec![cluster::Node::new(&cluster.builder, 0..256, cluster.time)];
+    cluster.run_until(get_start_slot(261));
+    let sources = BTreeSet::from_iter(get_votes(&cluster, 0).iter().map(|vote| vote.source.epoch));
+    assert_eq!([254, 255, 256].map(|epoch| sources.contains(&epoch)), [true, false, true]);
 }
