@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::progress::Progress;
 
 pub const PUBLIC_KEYS_FILE: &str = "public_keys.json";
+pub const ACCOUNT_KEY_FILE: &str = "account.json";
 pub const SECRET_KEYS_FILE: &str = "secret_keys.json";
 const PUBLIC_FILE_MODE: u32 = 0o644;
 
@@ -28,6 +29,9 @@ const PUBLIC_FILE_MODE: u32 = 0o644;
 pub struct KeyFile<Key> {
     format_version: u32,
     pub signature_scheme: SignatureScheme,
+    /// The account that gets the rewards and the stake of the keys. A network's list of all keys has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub owner: Option<PublicKey>,
     pub validators: Vec<Key>,
     pub builders: Vec<Key>,
 }
@@ -44,7 +48,13 @@ pub type PublicKeys = KeyFile<KeyWithProof>;
 
 impl<Key: Serialize + DeserializeOwned> KeyFile<Key> {
     fn new(signature_scheme: SignatureScheme, validators: Vec<Key>, builders: Vec<Key>) -> Self {
-        Self { format_version: KEY_FILE_FORMAT_VERSION, signature_scheme, validators, builders }
+        Self {
+            format_version: KEY_FILE_FORMAT_VERSION,
+            signature_scheme,
+            owner: None,
+            validators,
+            builders,
+        }
     }
 
     pub fn load(path: &Path) -> Result<Self, KeysError> {
@@ -72,7 +82,9 @@ impl SecretKeys {
             })
         };
         let derive_keys = |keys: &[SecretKey]| keys.par_iter().map(derive_key).collect();
-        PublicKeys::new(scheme, derive_keys(&self.validators), derive_keys(&self.builders))
+        let keys =
+            PublicKeys::new(scheme, derive_keys(&self.validators), derive_keys(&self.builders));
+        PublicKeys { owner: self.owner, ..keys }
     }
 
     /// Writes a file that only its owner can read.
@@ -98,6 +110,8 @@ pub fn verify_key_files(
     for (name, file) in &files {
         let actual = file.signature_scheme;
         ensure!(actual == scheme, "signature_scheme of {name} is {actual}, expected {scheme}");
+        let is_valid_owner = file.owner.is_none_or(|key| scheme.is_valid_key(&key));
+        ensure!(is_valid_owner, "owner of {name} is not a valid public key");
         for (list, keys) in [("validators", &file.validators), ("builders", &file.builders)] {
             let invalid_index = (keys.par_iter()).position_first(|key| {
                 !progress.count_item(scheme.verify_possession(&key.public_key, &key.proof))

@@ -38,10 +38,9 @@ pub struct GenesisLedger {
     /// The total that is divided equally among the builders' balances.
     pub builder_funds: Gwei,
     pub allocations: Vec<Allocation>,
-    /// The account that owns the validators and builders. Without one, each names its own later.
-    pub owner: Option<PublicKey>,
-    /// Limits `owner` to this many of the first keys.
-    pub owned_counts: Option<crate::KeyCounts>,
+    /// Each account owns this many of the validators and builders that follow those of the previous one. A key
+    /// beyond them names its own owner later.
+    pub owners: Vec<(PublicKey, crate::KeyCounts)>,
 }
 
 impl Default for GenesisLedger {
@@ -51,8 +50,7 @@ impl Default for GenesisLedger {
             parameters: Parameters::DEFAULT,
             builder_funds: 0,
             allocations: Vec::new(),
-            owner: None,
-            owned_counts: None,
+            owners: Vec::new(),
         }
     }
 }
@@ -67,15 +65,17 @@ impl BeaconState {
         }
         let rules = Rules::create_genesis(genesis.parameters);
         self.adopt_rules(Rules { version: genesis.version, ..rules });
-        let counts = genesis.owned_counts.unwrap_or(self.registry.get_counts());
+        let key_counts = self.registry.get_counts();
         let ledger = self.get_ledger_mut();
         let allocated_amount = ledger.allocate(genesis.builder_funds, &genesis.allocations);
-        if let Some(owner) = &genesis.owner {
+        let (mut validators, mut builders) = (0..key_counts.validators, 0..key_counts.builders);
+        for (owner, counts) in &genesis.owners {
             let account_index = ledger.get_or_create_account(owner);
-            for (role, count) in
-                [(Role::Validator, counts.validators), (Role::Builder, counts.builders)]
-            {
-                (0..count).for_each(|index| ledger.set_owner(role, index, account_index));
+            for (role, indices) in [
+                (Role::Validator, validators.by_ref().take(counts.validators)),
+                (Role::Builder, builders.by_ref().take(counts.builders)),
+            ] {
+                indices.for_each(|index| ledger.set_owner(role, index, account_index));
             }
         }
         self.get_counters_mut().genesis_supply += allocated_amount;

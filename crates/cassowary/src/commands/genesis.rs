@@ -11,7 +11,7 @@ use cassowary_state::{Anchor, GenesisLedger, GenesisParameters, KeyCounts, creat
 use cassowary_storage::{KeyStore, ValidatorKey, create_directory_durably, sync_parent_directory};
 use cassowary_types::{
     Allocation, GENESIS_FILE, Gwei, KEY_HINTS_FILE, LATEST_CHAIN_VERSION, MAX_ALLOCATION_COUNT,
-    NETWORK_FILE, NetworkConfig, Parameters, SignatureScheme, read_system_time,
+    NETWORK_FILE, NetworkConfig, Parameters, PublicKey, SignatureScheme, read_system_time,
 };
 
 use super::upgrade::RuleArguments;
@@ -42,7 +42,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1)]
     builders: usize,
     /// The number of account keys to generate [default: 1, or 0 with --public-keys]. Each account gets a quarter of
-    /// the stake, and account 0 owns the generated validators and builders.
+    /// the stake. Account 0 owns the generated validators and builders, and exists without funds if the number is 0.
     #[arg(long, value_name = "COUNT")]
     accounts: Option<usize>,
     #[command(flatten)]
@@ -74,7 +74,8 @@ fn check_address(text: &str) -> Result<String, <PeerAddress as FromStr>::Err> {
 }
 
 impl Arguments {
-    fn generate_accounts(&self) -> anyhow::Result<Vec<AccountKey>> {
+    /// Returns the keys, and how many of the first ones get funds.
+    fn generate_accounts(&self) -> anyhow::Result<(Vec<AccountKey>, usize)> {
         let has_ledger = self.chain_version >= 2;
         let count =
             self.accounts.unwrap_or((has_ledger && self.public_key_files.is_empty()).into());
@@ -86,14 +87,16 @@ impl Arguments {
             has_ledger || (count == 0 && self.rules.is_empty()),
             "--chain-version 1 has no accounts, funds or parameters"
         );
-        let keys = generate_secret_keys(count)?.into_iter();
-        Ok(keys.map(|key| AccountKey::new(self.signatures, key)).collect())
+        let needs_owner = has_ledger && (self.validators > 0 || self.builders > 0);
+        let keys = generate_secret_keys(count.max(needs_owner.into()))?.into_iter();
+        Ok((keys.map(|key| AccountKey::new(self.signatures, key)).collect(), count))
     }
 
     fn create_ledger(
         &self,
         stake: Gwei,
         accounts: &[AccountKey],
+        owners: Vec<(PublicKey, KeyCounts)>,
         genesis_time: u64,
     ) -> anyhow::Result<GenesisLedger> {
         let changes = self.rules.create_upgrade(
@@ -111,20 +114,27 @@ impl Arguments {
             parameters,
             builder_funds: changes.builder_funds,
             allocations: accounts.iter().map(fund_account).chain(changes.allocations).collect(),
-            owner: accounts.first().map(|key| key.public_key),
-            owned_counts: Some(KeyCounts { validators: self.validators, builders: self.builders }),
+            owners,
         })
     }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { output_dir, signatures: scheme, validators, nodes, builders, .. } = &arguments;
-    let mut key_files = Vec::new();
+    let (mut key_files, mut owners) = (Vec::new(), Vec::new());
     let (mut validator_count, mut builder_count) = (*validators, *builders);
     for path in &arguments.public_key_files {
         let keys = PublicKeys::load(path)?;
         validator_count = validator_count.saturating_add(keys.validators.len());
         builder_count = builder_count.saturating_add(keys.builders.len());
+        ensure!(
+            keys.owner.is_some() || arguments.chain_version == 1,
+            "{} names no owner, so a thief of one of its keys could take that key's stake; its party adds \
+             \"owner\": \"KEY\" to it and to secret_keys.json, with the output of `cassowary wallet create`",
+            path.display()
+        );
+        let counts = KeyCounts { validators: keys.validators.len(), builders: keys.builders.len() };
+        owners.extend(keys.owner.map(|owner| (owner, counts)));
         key_files.push((path.display().to_string(), keys));
     }
     GenesisParameters::check_counts(validator_count, builder_count)?;
@@ -141,7 +151,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "--nodes is {nodes}, expected 1 to {validators}; a node without validators needs no keys"
     );
     check_output_directory(output_dir)?;
-    let accounts = arguments.generate_accounts()?;
+    let (accounts, funded_count) = arguments.generate_accounts()?;
+    let counts = KeyCounts { validators: *validators, builders: *builders };
+    owners.splice(..0, accounts.first().map(|key| (key.public_key, counts)));
 
     let secret_keys = SecretKeys::generate(*scheme, *validators, *builders)?;
     key_files.insert(0, ("the generated keys".into(), secret_keys.derive_public_keys()));
@@ -152,7 +164,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     });
     let stake = VALIDATOR_BALANCE * validator_count as u64;
     let ledger = (arguments.chain_version >= 2)
-        .then(|| arguments.create_ledger(stake, &accounts, genesis_time))
+        .then(|| arguments.create_ledger(stake, &accounts[..funded_count], owners, genesis_time))
         .transpose()?;
     let (mut config, anchor) = create_genesis(GenesisParameters {
         signature_scheme: *scheme,

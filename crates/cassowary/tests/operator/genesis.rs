@@ -223,7 +223,7 @@ fn accept_copy_refuses_the_parent_of_a_keys_directory() {
 }
 
 #[test]
-fn account_owns_only_generated_keys_and_is_opt_in_beside_other_parties() {
+fn every_key_has_its_party_as_owner_and_funds_are_opt_in_beside_other_parties() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     run_command(path, "keys generate --signatures stand-in --validators 4 --output-dir party")
@@ -232,6 +232,7 @@ fn account_owns_only_generated_keys_and_is_opt_in_beside_other_parties() {
     for (name, options, expected_count) in [
         ("default", "--parameter withdrawal_delay_epochs=16".into(), 1),
         ("shared", party.to_owned(), 0),
+        ("unfunded", "--accounts 0".into(), 0),
         ("funded", format!("{party} --accounts 2"), 2),
     ] {
         let arguments =
@@ -251,17 +252,37 @@ fn account_owns_only_generated_keys_and_is_opt_in_beside_other_parties() {
             (config.genesis_time, 12_000)
         );
         assert_eq!(parameters.withdrawal_delay_epochs == 16, name == "default");
-        let key_file = std::fs::read(path.join(name).join("keys/account-0.json")).ok();
-        let account = key_file
-            .map(|bytes| serde_json::from_slice::<Value>(&bytes).unwrap()["public_key"].clone());
+        let [account, party_account] =
+            [&format!("{name}/keys/account-0.json"), "party/account.json"]
+                .map(|file| read_json(&path.join(file))["public_key"].clone());
         for (index, validator) in state.iter_validators().enumerate() {
-            assert_eq!(
-                validator.owner.map(|key| json!(key)),
-                account.clone().filter(|_| index < 8),
-                "{name}"
-            );
+            let expected = if index < 8 { &account } else { &party_account };
+            assert_eq!(json!(validator.owner), *expected, "{name}");
         }
+        assert_eq!(json!(state.get_builder(0).unwrap().owner), account, "{name}");
     }
     let arguments = "genesis --signatures stand-in --output-dir old --chain-version 1 --accounts 1";
     assert!(run_command(path, arguments).unwrap_err().contains("has no accounts"));
+}
+
+#[test]
+fn a_party_installs_its_keys_only_if_the_genesis_has_its_owner() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    run_command(path, GENERATE_KEYS).unwrap();
+    let mut keys = read_json(&path.join("party/public_keys.json"));
+    let genesis = "genesis --signatures bls --public-keys edited.json --output-dir network";
+    for (owner, expected) in [
+        (Value::Null, "names no owner"),
+        (json!(format!("0x{}", "00".repeat(48))), "not a valid public key"),
+        (keys["validators"][0]["public_key"].clone(), "ask the coordinator"),
+    ] {
+        keys["owner"] = owner;
+        std::fs::write(path.join("edited.json"), keys.to_string()).unwrap();
+        let install = "keys install --network network/network.toml --secret-keys party/secret_keys.json \
+                       --output-dir installed";
+        let error =
+            run_command(path, genesis).and_then(|()| run_command(path, install)).unwrap_err();
+        assert!(error.contains(expected) && !path.join("installed").exists(), "{error}");
+    }
 }

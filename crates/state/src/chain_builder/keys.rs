@@ -93,8 +93,10 @@ impl GenesisOptions {
             version: self.ledger_version,
             parameters: self.parameters.unwrap_or_default(),
             builder_funds: stake / 100,
-            owner: allocations.first().map(|allocation| allocation.public_key),
-            owned_counts: None,
+            owners: Vec::from_iter(allocations.first().map(|allocation| {
+                let all_keys = crate::KeyCounts { validators: usize::MAX, builders: usize::MAX };
+                (allocation.public_key, all_keys)
+            })),
             allocations,
         }
     }

@@ -10,7 +10,7 @@ mod import;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{Anchor, GenesisParameters, KeyList};
 use cassowary_storage::json_file::check_permissions;
@@ -18,14 +18,18 @@ use cassowary_storage::{
     KeyFile, KeyStore, ValidatorKey, create_directory_durably, create_marker_directory,
     write_consent,
 };
-use cassowary_types::{GENESIS_FILE, NetworkConfig, SecretKey, SignatureScheme, read_system_time};
+use cassowary_types::{
+    GENESIS_FILE, NetworkConfig, PublicKey, SecretKey, SignatureScheme, read_system_time,
+};
 use rayon::prelude::*;
 
 use self::encryption::{DecryptArguments, EncryptArguments};
+use crate::account_key::AccountKey;
+use crate::commands::wallet::parse_public_key;
 use crate::directory_owner::enter_as_owner;
 use crate::key_files::{
-    KeyWithProof, PUBLIC_KEYS_FILE, PublicKeys, SECRET_KEYS_FILE, SecretKeys,
-    check_output_directory, verify_key_files,
+    ACCOUNT_KEY_FILE, KeyWithProof, PUBLIC_KEYS_FILE, PublicKeys, SECRET_KEYS_FILE, SecretKeys,
+    check_output_directory, generate_secret_keys, verify_key_files,
 };
 use crate::progress::Progress;
 
@@ -53,7 +57,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct GenerateArguments {
-    /// Receives secret_keys.json and public_keys.json. It must be empty or absent.
+    /// Receives secret_keys.json, public_keys.json and account.json. It must be empty or absent.
     #[arg(long, value_name = "DIR")]
     output_dir: PathBuf,
     /// The signature scheme of the network.
@@ -65,6 +69,10 @@ pub struct GenerateArguments {
     /// The number of builder keys to generate.
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     builders: usize,
+    /// The public key of the account that owns the keys, and so gets their rewards and stake [default: that of a new
+    /// account.json].
+    #[arg(long, value_name = "KEY", value_parser = parse_public_key)]
+    owner: Option<PublicKey>,
 }
 
 #[derive(clap::Args)]
@@ -127,13 +135,28 @@ fn accept_copy(arguments: DirectoryArguments) -> anyhow::Result<()> {
 }
 
 fn generate_keys(arguments: GenerateArguments) -> anyhow::Result<()> {
-    let GenerateArguments { output_dir, signatures, validators, builders } = arguments;
+    let GenerateArguments { output_dir, signatures, validators, builders, owner } = arguments;
     ensure!(validators > 0 || builders > 0, "--validators and --builders are both 0");
     GenesisParameters::check_counts(validators.max(1), builders)?;
     check_output_directory(&output_dir)?;
-    let secret_keys = SecretKeys::generate(signatures, validators, builders)?;
+    ensure!(
+        owner.is_none_or(|key| signatures.is_valid_key(&key)),
+        "--owner is not a valid public key under {signatures}"
+    );
+    let mut secret_keys = SecretKeys::generate(signatures, validators, builders)?;
     create_directory_durably(&output_dir)
         .with_context(|| format!("cannot create {}", output_dir.display()))?;
+    secret_keys.owner = owner;
+    if owner.is_none() {
+        let key = AccountKey::new(signatures, generate_secret_keys(1)?.remove(0));
+        let path = output_dir.join(ACCOUNT_KEY_FILE);
+        key.save(&path)?;
+        secret_keys.owner = Some(key.public_key);
+        println!(
+            "the owner's key: {}; back it up, and keep it off the validators' machines, because only it can spend their stake",
+            path.display()
+        );
+    }
     secret_keys.save(&output_dir.join(SECRET_KEYS_FILE))?;
     let path = output_dir.join(PUBLIC_KEYS_FILE);
     secret_keys.derive_public_keys().save(&path)?;
@@ -170,6 +193,13 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
     let validators = find_indices(scheme, secret_keys.validators, registry.get_validator_keys())?;
     let builders = find_indices(scheme, secret_keys.builders, registry.get_builder_keys())?;
 
+    let validator_owners =
+        validators.iter().map(|it| Some(anchor.state.get_validator(it.0.into())?.owner));
+    let builder_owners =
+        builders.iter().map(|it| Some(anchor.state.get_builder(it.0.into())?.owner));
+    let owners = Vec::from_iter(validator_owners.chain(builder_owners).map(Option::flatten));
+    check_owners(&owners, secret_keys.owner, anchor.state.get_rules().version)?;
+
     let keys_directory = output_dir.join("node");
     let keys = validators.into_iter().map(|(index, secret_key)| ValidatorKey { index, secret_key });
     if read_system_time() < config.get_slot_start(0) {
@@ -186,6 +216,30 @@ fn install_keys(arguments: InstallArguments) -> anyhow::Result<()> {
         let path = output_dir.join(format!("builder-{index}.json"));
         BuilderKey { builder_index: index.into(), secret_key }.save(&path, &config)?;
         println!("builder key: {}", path.display());
+    }
+    Ok(())
+}
+
+/// Fails unless the genesis state gives each of a party's keys the owner that the party has named.
+fn check_owners(
+    owners: &[Option<PublicKey>],
+    expected: Option<PublicKey>,
+    chain_version: u64,
+) -> anyhow::Result<()> {
+    let describe_owner = |key: Option<PublicKey>| key.map_or("none".into(), |it| it.0.to_string());
+    if let Some(found) = owners.iter().find(|owner| **owner != expected && chain_version > 1) {
+        bail!(
+            "the genesis state gives a key the owner {}, but the owner in --secret-keys is {}; ask the \
+             coordinator for a correct genesis",
+            describe_owner(*found),
+            describe_owner(expected)
+        );
+    }
+    if owners.contains(&None) {
+        println!(
+            "the keys have no owner, so whoever has one can take its stake; run `cassowary wallet set-owner` as \
+             soon as the network has accounts"
+        );
     }
     Ok(())
 }
