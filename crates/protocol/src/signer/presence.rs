@@ -16,8 +16,7 @@ pub(crate) fn partition_keys(
 ) -> (Vec<ValidatorIndex>, Vec<ValidatorIndex>) {
     let get_bounds = |index: &ValidatorIndex| keys.get_vote_bounds(*index).unwrap_or_default();
     let indices = keys.get_keys().iter().map(|key| key.index);
-    let is_stopped = |state| matches!(state, KeyState::Duplicate | KeyState::Exported);
-    indices.filter(|index| !is_stopped(get_bounds(index).state)).partition(|index| {
+    indices.filter(|index| get_bounds(index).state != KeyState::Duplicate).partition(|index| {
         let bounds = get_bounds(index);
         !bounds.is_suspect && bounds.min_source_epoch <= justified_epoch
     })

@@ -80,10 +80,9 @@ impl SlashingProtection {
     /// Yields the directory's keys with their entries, first those that have an index.
     fn iter_entries(&self) -> impl Iterator<Item = (Option<ValidatorIndex>, &SecretKey, usize)> {
         let keys = self.keys.iter().zip(&self.entries);
-        let pending_keys =
-            self.pending_keys.iter().map(|(key, entry)| (None, key, *entry as usize));
+        let other_keys = self.pending_keys.iter().chain(&self.exported_keys);
         keys.map(|(key, entry)| (Some(key.index), &key.secret_key, *entry as usize))
-            .chain(pending_keys)
+            .chain(other_keys.map(|(key, entry)| (None, key, *entry as usize)))
     }
 
     /// Yields each key of the directory, with its validator index if that is known.
@@ -157,7 +156,7 @@ impl SlashingProtection {
         let get_key = |entry: u32| get_public_key(&table.bytes, entry as usize);
         let (removed_keys, other_keys): (Vec<_>, Vec<_>) =
             keys.partition(|(_, entry)| public_keys.contains(&get_key(*entry)));
-        (self.keys, self.entries, self.pending_keys) = Default::default();
+        (self.keys, self.entries, self.pending_keys, self.exported_keys) = Default::default();
         self.insert_keys(other_keys.into_iter());
         for (_, entry) in &removed_keys {
             self.update_entry(*entry as usize, |bounds| VoteBounds {
@@ -180,8 +179,8 @@ impl SlashingProtection {
         });
     }
 
-    /// States that `public_keys` can sign elsewhere from now on. If the export `has_keystores`, they sign here only
-    /// after an import, and otherwise after an observation.
+    /// States that `public_keys` can sign elsewhere from now on. If the export `has_keystores`, later processes sign with
+    /// them only after an import, and otherwise after an observation.
     pub fn mark_exported(&mut self, public_keys: &HashSet<PublicKey>, has_keystores: bool) {
         let entries = self.iter_keys().zip(self.iter_entries());
         let entries = entries.filter(|((key, ..), _)| public_keys.contains(key));

@@ -40,6 +40,8 @@ pub struct SlashingProtection {
     pub(super) entries: Vec<u32>,
     /// The keys without a validator index, with their entries.
     pub(super) pending_keys: Vec<(SecretKey, u32)>,
+    /// The keys in `KeyState::Exported`. They get no index, so their signatures and their stake are another node's.
+    pub(super) exported_keys: Vec<(SecretKey, u32)>,
     /// The lowest slots that are still free for a block and for a PTC vote.
     pub(super) next_block_slot: Slot,
     next_ptc_slot: Slot,
@@ -60,6 +62,7 @@ impl SlashingProtection {
             indices: IndexTable::default(),
             entries: Vec::new(),
             pending_keys: Vec::new(),
+            exported_keys: Vec::new(),
             next_block_slot: next_slot,
             next_ptc_slot: next_slot,
         };
@@ -88,8 +91,8 @@ impl SlashingProtection {
             find_or_add_entries(&self.store.table.bytes, &keys, public_keys, self.scheme);
         let table = new_table.as_ref().unwrap_or(&self.store.table.bytes);
         let mut is_present = vec![false; count_entries(table)];
-        let pending_entries = self.pending_keys.iter().map(|(_, entry)| entry);
-        for entry in self.entries.iter().chain(pending_entries).chain(&entries) {
+        let other_entries = self.pending_keys.iter().chain(&self.exported_keys).map(|it| &it.1);
+        for entry in self.entries.iter().chain(other_entries).chain(&entries) {
             if std::mem::replace(&mut is_present[*entry as usize], true) {
                 return Err(KeysError::DuplicateKey(get_public_key(table, *entry as usize)));
             }
@@ -110,7 +113,11 @@ impl SlashingProtection {
     pub(super) fn insert_keys(&mut self, new_keys: impl Iterator<Item = (KeyEntry, u32)>) {
         let mut keys = Vec::from_iter(self.keys.drain(..).zip(self.entries.drain(..)));
         for ((index, secret_key), entry) in new_keys {
+            let bounds = self.store.record.vote_bounds.get_bounds(entry as usize);
             match index {
+                _ if bounds.is_some_and(|it| it.state == KeyState::Exported) => {
+                    self.exported_keys.push((secret_key, entry));
+                }
                 Some(index) => keys.push((ValidatorKey { index, secret_key }, entry)),
                 None => self.pending_keys.push((secret_key, entry)),
             }
@@ -175,7 +182,7 @@ impl SlashingProtection {
 
     /// Returns whether there is no key, with or without an index.
     pub fn is_empty(&self) -> bool {
-        self.keys.is_empty() && self.pending_keys.is_empty()
+        self.keys.is_empty() && self.pending_keys.is_empty() && self.exported_keys.is_empty()
     }
 
     pub fn get_secret_key(&self, index: ValidatorIndex) -> Option<&SecretKey> {

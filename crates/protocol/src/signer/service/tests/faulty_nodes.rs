@@ -1,4 +1,4 @@
-//! Nodes that fail, or whose clocks differ from the signer's.
+//! Nodes that fail, that disagree with the signer, or that see its keys sign elsewhere.
 
 use super::*;
 use crate::signer::PtcVoteRequest;
@@ -76,4 +76,24 @@ fn two_current_nodes_with_other_upgrades_do_not_stop_the_third() {
     harness.reports[1..].fill(Some(report));
     harness.run_until(SLOT + 10, 0);
     assert!(harness.signs_vote(create_data(SLOT + 10, 9, 1), 0));
+}
+
+#[test]
+fn signatures_of_exported_keys_neither_stop_the_others_nor_end_the_export() {
+    let mut harness = Harness::new(1);
+    let record = &mut harness.service.signer.keys;
+    record.mark_exported(&[0, 1].map(|index| record.get_public_key(index).unwrap()).into(), true);
+    record.commit_record().unwrap();
+    harness.restart();
+    harness.run_until(SLOT + 8, 0);
+    let (slot, message) = (SLOT + 8, DutyMessage::Vote(create_data(SLOT + 8, 9, 2)));
+    let seen = NodeMessage::Signatures(vec![SeenSignature { slot, message, signers: vec![0, 1] }]);
+    NODES.into_iter().for_each(|node| _ = harness.exchange(node, seen.clone()));
+    assert!(harness.signs_vote(create_data(slot, 9, 1), 2));
+
+    harness.restart();
+    harness.reports = NODES.map(|_| Some(create_report(13)));
+    harness.run_until(SLOT + 130, 0);
+    assert!(!harness.signs_vote(create_data(SLOT + 130, 13, 1), 0));
+    assert_eq!(harness.get_reason_name(), Some("exported"));
 }
