@@ -595,3 +595,4 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F880](bugs/F880-wallet-depends-on-one-answer.md): One answer of one node ended a wallet command, or none did (fixed)
 - [F881](bugs/F881-api-and-pools-disagree-at-an-upgrade.md): The API and the pools disagreed until the first block after an upgrade (fixed)
 - [K113](bugs/K113-rerun-repeats-transfer.md): A rerun paid a transfer twice (fixed)
+- [F872](bugs/F872-orphan-on-the-finalized-block.md): One orphaned block after an idle time halted the execution chain

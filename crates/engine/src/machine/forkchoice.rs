@@ -32,7 +32,12 @@ impl Forkchoice {
         ForkchoiceState {
             head_block_hash: self.head.hash,
             safe_block_hash: self.safe.hash,
-            finalized_block_hash: self.finalized.hash,
+            // See `find_nameable_head`. The genesis block has no parent to name.
+            finalized_block_hash: if self.finalized.number == 0 {
+                Root::ZERO
+            } else {
+                self.finalized.hash
+            },
         }
     }
 }
@@ -80,6 +85,16 @@ impl EngineMachine {
         if repair.is_exhausted { error + EMPTY_DATABASE_ADVICE } else { error }
     }
 
+    /// Returns the newest block that an update may name as finalized. A client may ignore an update that moves
+    /// its head back to that block, and then builds nothing, so a child has to be safe from reorganizations.
+    fn find_nameable_head(&self) -> Result<ExecutionHead, StoreError> {
+        let number = self.path.get_justified_head().number.saturating_sub(1);
+        match number < self.durable_head.number {
+            true => self.path.store.find_finalized_head(number),
+            false => Ok(self.durable_head),
+        }
+    }
+
     /// Returns the update to `head`, or `None` if it would not keep the client's finalized block.
     pub(super) fn plan_forkchoice(
         &mut self,
@@ -100,7 +115,7 @@ impl EngineMachine {
                 // An update that the client can refuse must not raise what the next attempt has to keep.
                 let finalized = match client.has_finalized_block && client.forkchoice.is_none() {
                     true => derived,
-                    false => select_newer(limit_head(self.durable_head), derived),
+                    false => select_newer(limit_head(self.find_nameable_head()?), derived),
                 };
                 let safe = select_newer(limit_head(self.path.get_justified_head()), finalized);
                 return Ok(Some(Forkchoice { head, safe, finalized }));

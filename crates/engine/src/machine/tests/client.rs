@@ -33,6 +33,8 @@ pub struct ModelClient {
     /// As EthereumJS after a power loss: it accepts these canonical blocks unexecuted, and fails to make them its head.
     stateless_hashes: HashSet<Root>,
     pub max_reorg_depth: usize,
+    /// As ethrex: it answers `VALID` to an update that would move its head back to its finalized block.
+    pub ignores_finalized_head: bool,
 }
 
 impl ModelClient {
@@ -50,6 +52,7 @@ impl ModelClient {
             last_sent_hash: Root::ZERO,
             stateless_hashes: HashSet::new(),
             max_reorg_depth: usize::MAX,
+            ignores_finalized_head: false,
         }
     }
 
@@ -124,6 +127,15 @@ impl ModelClient {
         if index.is_some_and(|index| self.chain.len() - 1 - index > self.max_reorg_depth) {
             return create_refusal(-38006);
         }
+        let is_finalized = |index| self.finalized.is_some_and(|it| index as u64 <= it.number);
+        if self.ignores_finalized_head
+            && index.is_some_and(is_finalized)
+            && hash != self.get_head().hash
+        {
+            return Some(Response::Forkchoice(ForkchoiceUpdated::from_status(
+                PayloadStatusEnum::Valid,
+            )));
+        }
         self.drops_named_head &= hash != self.last_sent_hash;
         self.chain.truncate(index.filter(|index| self.drops_named_head && *index > 0)?);
         Some(Response::Forkchoice(ForkchoiceUpdated::from_status(PayloadStatusEnum::Syncing)))
@@ -143,12 +155,15 @@ impl ModelClient {
         self.drops_named_head = false;
         let [safe_number, number] =
             [state.safe_block_hash, state.finalized_block_hash].map(|hash| {
-                self.chain.iter().position(|it| *it == hash).expect("an ancestor of the head")
+                let index = self.chain.iter().position(|it| *it == hash || hash.is_zero());
+                index.expect("an ancestor of the head")
             });
         assert!(number <= safe_number, "the safe block precedes the finalized one");
         self.safe = state.safe_block_hash;
-        self.finalized =
-            Some(ClientBlock { hash: state.finalized_block_hash, number: number as u64 });
+        if !state.finalized_block_hash.is_zero() {
+            self.finalized =
+                Some(ClientBlock { hash: state.finalized_block_hash, number: number as u64 });
+        }
         let updated = ForkchoiceUpdated::from_status(PayloadStatusEnum::Valid);
         let (Some(attributes), head) = (attributes, self.get_head()) else { return updated };
         assert_eq!(attributes.withdrawals, Some(Vec::new()));

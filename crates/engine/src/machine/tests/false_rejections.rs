@@ -43,7 +43,7 @@ fn client_that_recovers_gets_the_rejected_block_and_its_descendants() {
         let mut world = create_misjudging_world();
         world.chain.add_full_blocks(repeat_n(Kind::Valid, descendant_count));
         finalize_all(&mut world);
-        assert_eq!(world.finalized_floor, 100);
+        assert_eq!(world.finalized_floor, 99);
         world.client.rejected_hashes.clear();
         run_slots(&mut world, 16);
         world.expect_convergence();
@@ -77,7 +77,7 @@ fn own_blocks_do_not_finalize_a_chain_that_other_builders_dispute() {
         world.client.rejected_hashes.clear();
         world.restart_client_at(0);
         world.expect_convergence();
-        assert_eq!(world.finalized_floor, 102);
+        assert_eq!(world.finalized_floor, 101);
     }
 }
 
@@ -129,7 +129,7 @@ fn only_builder_finalizes_after_an_invalid_block_and_after_a_dispute_once_the_op
         world.run_two_slots();
         add_own_blocks(&mut world, 3);
         finalize_all(&mut world);
-        assert_eq!(world.finalized_floor, if kinds.len() == 1 { 103 } else { 100 });
+        assert_eq!(world.finalized_floor, if kinds.len() == 1 { 102 } else { 100 });
         world.invalid_hashes = Vec::from_iter(world.chain.failing_hashes.first().copied());
         world.restart_machine(world.disk.copy_synced());
         world.expect_convergence();
@@ -163,7 +163,7 @@ mod known_issues {
     #[should_panic(expected = "finality is premature")]
     fn lasting_false_rejection_that_no_builder_disputes_is_finalized() {
         let mut world = create_misjudging_world();
-        add_own_blocks(&mut world, 1);
+        add_own_blocks(&mut world, 2);
         finalize_all(&mut world);
     }
 }

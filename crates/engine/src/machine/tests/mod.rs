@@ -83,7 +83,7 @@ fn every_answer_but_a_verdict_on_the_block_stalls_and_skips_nothing() {
         world.chain.add_full_blocks(repeat_n(Kind::Valid, 100));
         world.chain.finalize_epoch(4);
         world.run_intercepted(|action| is_new_payload(action).then(answer));
-        assert_eq!((world.client.get_head().number, world.finalized_floor), (100, 100));
+        assert_eq!((world.client.get_head().number, world.finalized_floor), (100, 99));
         world.restart_machine(world.disk.copy_synced());
         world.expect_convergence();
     }
@@ -121,13 +121,20 @@ fn finalized_block_finalizes_only_its_parents_payload() {
     world.chain.add_full_blocks(repeat_n(Kind::Valid, 32));
     world.chain.finalize_epoch(1);
     world.expect_convergence();
-    assert_eq!((world.client.get_head().number, world.finalized_floor), (32, 31));
+    // Block 31 is final, but no child of it is justified.
+    assert_eq!((world.client.get_head().number, world.finalized_floor), (32, 30));
 
     let empty_branch = Head { payload_status: PayloadStatus::Empty, ..world.chain.view.head };
     world.chain.add_block(empty_branch, 33, Kind::Valid);
     world.restart_machine(world.disk.copy_synced());
     world.expect_convergence();
-    assert_eq!((world.client.get_head().number, world.finalized_floor), (31, 31));
+    assert_eq!((world.client.get_head().number, world.finalized_floor), (31, 30));
+
+    world.chain.view.head.payload_status = PayloadStatus::Full;
+    world.chain.add_full_blocks(repeat_n(Kind::Valid, 32));
+    world.chain.finalize_epoch(1);
+    world.expect_convergence();
+    assert_eq!(world.finalized_floor, 31);
 }
 
 #[test]

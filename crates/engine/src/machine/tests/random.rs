@@ -163,6 +163,7 @@ fn run_seed(seed: u64) -> (u64, usize) {
         rejected_hashes: HashSet::new(),
     };
     run.world.client.max_reorg_depth = if seed % 4 == 3 { 5 } else { usize::MAX };
+    run.world.client.ignores_finalized_head = seed % 4 == 3;
     (0..early_block_count).for_each(|_| run.advance_chain());
     for _ in 0..4000 {
         if run.random.random_bool(crash_share) {

@@ -6,6 +6,7 @@ use cassowary_storage::Disk;
 
 use super::chain::Kind;
 use super::create_finalized_world;
+use super::world::World;
 
 #[test]
 fn client_that_drops_each_named_head_gets_the_block_again() {
@@ -58,6 +59,26 @@ fn reorganization_beyond_the_clients_limit_takes_several_updates() {
     world.chain.add_block(fork, 141, Kind::Valid);
     world.chain.add_full_blocks([Kind::Valid]);
     world.expect_convergence();
+}
+
+#[test]
+fn client_that_ignores_an_update_to_its_finalized_block_builds_after_the_only_later_block_is_orphaned()
+ {
+    for block_count in [0, 1, 5] {
+        let mut world = World::default();
+        world.client.ignores_finalized_head = true;
+        world
+            .chain
+            .add_full_blocks(repeat_n(Kind::Valid, block_count).chain(repeat_n(Kind::Empty, 100)));
+        world.chain.finalize_epoch(1);
+        world.expect_convergence();
+        let fork = world.chain.view.head;
+        world.chain.add_full_blocks([Kind::Valid]);
+        world.expect_convergence();
+        world.chain.add_block(fork, fork.slot + 2, Kind::Empty);
+        world.expect_convergence();
+        assert!(!world.build_content().is_empty());
+    }
 }
 
 #[test]

@@ -181,8 +181,9 @@ impl World {
                 self.sent_numbers.push(block.get_fields().block_number);
             }
             ClientRequest::UpdateForkchoice(state, _) => {
-                assert!(self.is_finalized(state.finalized_block_hash), "finality is premature");
-                let number = self.iter_ancestors(state.finalized_block_hash).count() as u64 - 1;
+                let hash = state.finalized_block_hash;
+                assert!(hash.is_zero() || self.is_finalized(hash), "finality is premature");
+                let number = self.iter_ancestors(hash).count() as u64 - 1;
                 assert!(number >= self.finalized_floor, "finality has reverted to {number}");
                 if matches!(&result, Ok(Response::Forkchoice(updated)) if updated.is_valid()) {
                     (self.finalized_floor, self.has_lost_floor) = (number, false);
@@ -249,9 +250,14 @@ impl World {
 
     pub fn has_converged(&self) -> bool {
         let (chain, client) = (&self.chain, &self.client);
+        let justified = chain.blocks[&chain.view.justified_root].heads[0];
+        let hashes = self.iter_ancestors(chain.get_finalized_head().hash);
+        let finalized_hash = client.finalized.map_or(client.config.genesis_hash, |it| it.hash);
+        // A finalized block without a justified child is not named yet.
+        let count = if justified == chain.get_finalized_head() { 2 } else { 1 };
         client.get_head().hash == chain.get_head(chain.view.head).hash
-            && client.safe == chain.blocks[&chain.view.justified_root].heads[0].hash
-            && client.finalized.map(|it| it.hash) == Some(chain.get_finalized_head().hash)
+            && client.safe == justified.hash
+            && hashes.take(count).any(|it| it == finalized_hash)
     }
 
     #[track_caller]
