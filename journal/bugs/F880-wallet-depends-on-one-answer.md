@@ -8,4 +8,6 @@
 
 **Cost.** A refusal takes up to 8 s longer to end a command.
 
-**Test.** `wallet::lying_nodes`, `wallet::nodes::tests`, `balance_is_unproven_only_beyond_the_trust_period`, `deposit_encrypts_its_keys_with_the_password_and_a_rerun_reads_them`, `operation_gets_503_while_the_head_precedes_the_upgrade_of_the_clock`.
+**Test.** `wallet::lying_nodes`, `wallet::nodes::tests`, `balance_fails_without_a_proof`, `deposit_encrypts_its_keys_with_the_password_and_a_rerun_reads_them`, `operation_gets_503_while_the_head_precedes_the_upgrade_of_the_clock`.
+
+The first version timed an outage from any failure, so three paused nodes after a working one ended the command. An independent model-run test, `wallet_gives_up_beside_working_node`, found that. Only whole rounds without an answer count now.

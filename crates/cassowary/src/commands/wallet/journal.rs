@@ -55,23 +55,22 @@ pub struct Entries {
     pub proven_root: Option<ProvenRoot>,
     /// By the hash of a request's sender and actions.
     pub requests: BTreeMap<Root, Vec<Step>>,
-    /// By account. `None` in a file of release 0.6.0, until its next operation is finalized.
-    nonces: Option<HashMap<PublicKey, KnownNonces>>,
+    /// By account.
+    #[serde(default)]
+    nonces: HashMap<PublicKey, KnownNonces>,
 }
 
 impl Entries {
-    /// Returns the lowest nonce of `sender` whose operation the file does not know, if it records nonces.
-    pub fn get_next_nonce(&self, sender: &PublicKey) -> Option<u64> {
-        Some(self.nonces.as_ref()?.get(sender).map_or(0, |nonces| nonces.next_nonce))
+    /// Returns the lowest nonce of `sender` whose operation the file does not know.
+    pub fn get_next_nonce(&self, sender: &PublicKey) -> u64 {
+        self.nonces.get(sender).map_or(0, |nonces| nonces.next_nonce)
     }
 
     /// Records a finalized operation. `is_named` says that the user has passed `nonce`, and so knows the
     /// earlier operations.
     pub fn record_nonce(&mut self, sender: PublicKey, nonce: u64, is_named: bool) {
-        let covers_earlier = is_named || self.nonces.is_none();
-        let KnownNonces { next_nonce, later_nonces } =
-            self.nonces.get_or_insert_default().entry(sender).or_default();
-        if covers_earlier {
+        let KnownNonces { next_nonce, later_nonces } = self.nonces.entry(sender).or_default();
+        if is_named {
             *next_nonce = nonce.max(*next_nonce);
         }
         later_nonces.insert(nonce);
@@ -123,8 +122,7 @@ impl Journal {
         let locks = lock_files(key_file, &path);
         let entries = read_state_file(&path, FORMAT_VERSION)
             .with_context(|| format!("cannot read the wallet's state file {}", path.display()))?;
-        let mut entries =
-            entries.unwrap_or(Entries { nonces: Some(HashMap::new()), ..Entries::default() });
+        let mut entries: Entries = entries.unwrap_or_default();
         let root = *entries.genesis_block_root.get_or_insert(config.genesis_block_root);
         ensure!(
             root == config.genesis_block_root,
@@ -150,12 +148,11 @@ mod tests {
         let sender = PublicKey::default();
         let mut entries: Entries =
             serde_json::from_str(r#"{"proven_root": null, "requests": {}}"#).unwrap();
-        assert_eq!(entries.get_next_nonce(&sender), None);
         for (nonce, is_named, expected) in
-            [(4, false, 5), (6, false, 5), (5, false, 7), (9, true, 10)]
+            [(1, false, 0), (0, false, 2), (5, false, 2), (4, true, 6)]
         {
             entries.record_nonce(sender, nonce, is_named);
-            assert_eq!(entries.get_next_nonce(&sender), Some(expected));
+            assert_eq!(entries.get_next_nonce(&sender), expected);
         }
     }
 }

@@ -84,6 +84,7 @@ impl Nodes {
     ) -> anyhow::Result<T> {
         let (mut records, mut outage_start) = (vec![Record::default(); self.nodes.len()], None);
         loop {
+            let mut has_answer = false;
             for node in &self.nodes {
                 let turn_timeout = if node.is_alone { Duration::MAX } else { TURN_TIMEOUT };
                 let result = timeout(turn_timeout, take_turn(node)).await;
@@ -92,13 +93,12 @@ impl Nodes {
                     match result.unwrap_or(Err(ClientError::StreamTimeout.into())) {
                         Ok(Turn::Done(value)) => return Ok(value),
                         Ok(Turn::Waiting(message)) => {
-                            (record.refusal_count, outage_start) = (0, None);
+                            (record.refusal_count, has_answer) = (0, true);
                             (message, "")
                         }
                         Err(error) => {
                             record.refusal_count =
                                 if is_transient(&error) { 0 } else { record.refusal_count + 1 };
-                            outage_start.get_or_insert_with(Instant::now);
                             (format!("{error:#}"), "retrying: ")
                         }
                     };
@@ -114,6 +114,8 @@ impl Nodes {
             if records.iter().all(|record| record.refusal_count >= MAX_REFUSAL_COUNT) {
                 return Err(anyhow!(messages));
             }
+            // Slow nodes can make one round last longer than the timeout, so only whole rounds count.
+            outage_start = (!has_answer).then(|| outage_start.unwrap_or_else(Instant::now));
             if outage_start.is_some_and(|start| start.elapsed() >= self.outage_timeout) {
                 bail!(
                     "no node has given a usable answer for {:?}, and the same command continues later: \
@@ -146,6 +148,19 @@ mod tests {
         let error = create_nodes(1).poll_until_done(take_turn).await.unwrap_err();
         assert!(error.to_string().contains("503: cause"), "{error}");
         assert_eq!(start.elapsed(), MIN_OUTAGE_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nodes_that_never_answer_are_no_outage_beside_one_that_does() {
+        let mut turn_count = 0;
+        let take_turn = async |node: &Node| {
+            if node.index > 0 {
+                std::future::pending::<()>().await;
+            }
+            turn_count += 1;
+            Ok(if turn_count < 3 { Turn::Waiting(String::new()) } else { Turn::Done(()) })
+        };
+        create_nodes(3).poll_until_done(take_turn).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]

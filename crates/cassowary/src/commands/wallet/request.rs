@@ -106,7 +106,7 @@ impl Session {
             && is_payment(actions)
             && overrides.nonce.is_none()
         {
-            let next_nonce = self.journal.entries.get_next_nonce(&sender).unwrap_or(nonce + 1);
+            let next_nonce = self.journal.entries.get_next_nonce(&sender).max(nonce + 1);
             bail!(
                 "an equal payment was finalized in slot {slot}, and this run has paid nothing; to pay \
                  again, add --nonce {next_nonce}"
@@ -205,26 +205,26 @@ impl Request<'_> {
         let Some(claimed_nonce) = self.fetch_nonce(&node.client).await? else { return Ok(None) };
         let sender = self.session.get_sender();
         let recorded_nonce = self.session.journal.entries.get_next_nonce(&sender);
-        let nonce = claimed_nonce.max(recorded_nonce.unwrap_or(0));
-        match (self.overrides.nonce, recorded_nonce) {
-            (Some(named_nonce), _) => ensure!(
+        let nonce = claimed_nonce.max(recorded_nonce);
+        match self.overrides.nonce {
+            Some(named_nonce) => ensure!(
                 named_nonce == nonce,
                 "--nonce is {named_nonce}, but the account's next nonce is {nonce}; this run has paid \
                  nothing"
             ),
-            (None, Some(recorded_nonce)) if recorded_nonce == nonce => {}
-            (None, Some(recorded_nonce)) if is_payment(self.actions) => bail!(
+            None if recorded_nonce == nonce => {}
+            None if is_payment(self.actions) => bail!(
                 "the account has sent {nonce} operations, but the state file knows the outcome of \
                  only {recorded_nonce}, so this payment may have been made; finish any interrupted \
                  command, or add --nonce {nonce} if the payment is new"
             ),
             // An operation with a wrong nonce would keep the other nodes from helping until it expires.
-            (None, _) if !node.is_alone => {
+            None if !node.is_alone => {
                 let account = self.session.chain.prove_account(&node.client, &sender).await?;
                 let is_finalized = account.unwrap_or_default().nonce == nonce;
                 ensure!(is_finalized, OtherStateProof("the account's nonce"));
             }
-            (None, _) => {}
+            None => {}
         }
         Ok(Some(nonce))
     }

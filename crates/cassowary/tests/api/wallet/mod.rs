@@ -343,7 +343,7 @@ async fn validators_name_their_owner_which_can_then_make_them_exit() {
 }
 
 #[tokio::test]
-async fn balance_is_unproven_only_beyond_the_trust_period() {
+async fn balance_fails_without_a_proof() {
     let mut fixture = Fixture::start(5, 8).await;
     let url = start_proxy(&fixture.node, |path| {
         path.contains("bootstrap").then(|| axum::http::StatusCode::GONE.into_response())
@@ -357,11 +357,20 @@ async fn balance_is_unproven_only_beyond_the_trust_period() {
     }
     let error = fixture.run_wallet("balance --key recipient.json").await.unwrap_err();
     assert!(error.contains("knows no finalized account"), "{error}");
+}
 
-    let expiry_slot = fixture.builder.get_state().get_slot() + 9 * 32;
-    fixture.run_until(|it| it.builder.get_state().get_slot() > expiry_slot).await;
-    let output = fixture.start_wallet("balance").wait_with_output().await.unwrap();
-    assert!(
-        output.status.success() && String::from_utf8_lossy(&output.stderr).contains("unproven")
-    );
+mod known_issues {
+    use super::*;
+
+    /// K114: validators that have withdrawn can forge the chain from which the balance is proven.
+    #[tokio::test]
+    async fn balance_succeeds_with_a_warning_beyond_the_trust_period() {
+        // 12 epochs.
+        let mut fixture = Fixture::start(20, 8).await;
+        let mut wallet = fixture.start_wallet("balance");
+        fixture.run_until(|_| wallet.try_wait().unwrap().is_some()).await;
+        let output = wallet.wait_with_output().await.unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && log.contains("unproven"), "{log}");
+    }
 }

@@ -18,10 +18,12 @@ async fn restored_or_lost_state_file_repeats_no_payment() {
     let (path, arguments) = (fixture.find_state_file(), fixture.format_transfer());
     let backup = std::fs::read(&path).unwrap();
     fixture.run_wallet(&arguments).await.unwrap();
-    for is_lost in [false, true] {
-        match is_lost {
-            false => std::fs::write(&path, &backup).unwrap(),
-            true => std::fs::remove_file(&path).unwrap(),
+    // Release 0.6.0 recorded no nonces.
+    let earlier_backup = br#"{"format_version": 1, "proven_root": null, "requests": {}}"#;
+    for contents in [Some(&backup[..]), Some(earlier_backup), None] {
+        match contents {
+            Some(contents) => std::fs::write(&path, contents).unwrap(),
+            None => std::fs::remove_file(&path).unwrap(),
         }
         let error = fixture.run_wallet(&arguments).await.unwrap_err();
         assert!(error.contains("may have been made") && error.contains("--nonce 1"), "{error}");
