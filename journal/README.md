@@ -596,3 +596,4 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F881](bugs/F881-api-and-pools-disagree-at-an-upgrade.md): The API and the pools disagreed until the first block after an upgrade (fixed)
 - [K113](bugs/K113-rerun-repeats-transfer.md): A rerun paid a transfer twice (fixed)
 - [F872](bugs/F872-orphan-on-the-finalized-block.md): One orphaned block after an idle time halted the execution chain
+- [K110](bugs/K110-explicit-retention-deletes-the-last-copy.md): An explicit payload retention deleted segments that nobody had promised (partly fixed)

@@ -58,6 +58,7 @@ pub struct ShareStatus {
 
 pub(super) struct ShareTask {
     announced_segments: Vec<Segment>,
+    unretained_segments: Vec<Segment>,
 }
 
 pub(super) struct ShareOutcome {
@@ -92,11 +93,21 @@ impl ShareTask {
                 None => {}
             }
         }
+        let mut promised_segments = Vec::new();
+        for segment in self.unretained_segments {
+            // A node without the blocks has deleted them or has never had them, so others keep the segment.
+            let has_blocks = reader.has_blocks(segment * SLOTS_PER_CHUNK..(segment + 1) * SLOTS_PER_CHUNK);
+            match read_promise(reader, segment) {
+                Some(false) => unpromised_segments.push(segment),
+                None if has_blocks => {}
+                Some(true) | None => promised_segments.push(segment),
+            }
+        }
         let mut store = context.store.lock();
         let update = *context.share_update.lock();
         let space = update.map_or(Ok(None), |update| store.update_share(update))?;
         store.commit_invalidations()?;
-        store.prune(&released_segments)?;
+        store.prune(&released_segments, &promised_segments)?;
         let coverage = reader.get_coverage();
         drop(store);
         Ok(ShareOutcome {
@@ -139,7 +150,7 @@ pub(super) struct Shares {
     /// The one that `report` describes.
     applied_update: Option<ShareUpdate>,
     report: ShareReport,
-    /// Surplus that the stake has not promised to keep. It stays, and `report` leaves it out.
+    /// What the stake has not promised to keep. It stays, and `report` leaves it out.
     unpromised_segments: BTreeSet<Segment>,
     advertised: ShareRecord,
     /// The version of the coverage that `report` describes. `None` makes a job due.
@@ -247,9 +258,14 @@ impl Shares {
             let announced_segments = Vec::from_iter(
                 surplus_segments.filter(|it| holders.confirm_copies(*it, outbox, now)),
             );
-            if is_outdated || !announced_segments.is_empty() || now >= self.next_measurement_at {
+            // Missing blocks will show the promise.
+            let unretained_segments = (self.report.unretained_segments.iter().copied())
+                .filter(|segment| self.report.missing_segments.binary_search(segment).is_err());
+            let unretained_segments = Vec::from_iter(unretained_segments.take_while(|_| may_delete));
+            let has_candidates = !announced_segments.is_empty() || !unretained_segments.is_empty();
+            if is_outdated || has_candidates || now >= self.next_measurement_at {
                 (self.is_running, self.next_job_at) = (true, now + MIN_JOB_INTERVAL);
-                outbox.start_job(Task::UpdateShare(ShareTask { announced_segments }));
+                outbox.start_job(Task::UpdateShare(ShareTask { announced_segments, unretained_segments }));
             }
         }
         if std::mem::replace(&mut self.advertised, self.report.record) != self.report.record {
@@ -269,11 +285,14 @@ impl Shares {
     ) {
         let previous = std::mem::replace(&mut self.report, outcome.report);
         self.unpromised_segments.extend(outcome.unpromised_segments);
-        self.report.surplus_segments.retain(|segment| !self.unpromised_segments.contains(segment));
+        for segments in [&mut self.report.surplus_segments, &mut self.report.unretained_segments] {
+            segments.retain(|segment| !self.unpromised_segments.contains(segment));
+        }
         (self.is_running, self.coverage_version) = (false, Some(outcome.coverage_version));
         (self.applied_update, self.next_measurement_at) =
             (outcome.update, now + config.get_slot_duration());
-        self.is_surplus_unchecked |= self.report.surplus_segments != previous.surplus_segments;
+        self.is_surplus_unchecked |= self.report.surplus_segments != previous.surplus_segments
+ || self.report.unretained_segments != previous.unretained_segments;
         let record_space = |space| {
             self.growth_meter.record_space(space, received_bytes, config.get_slot_duration(), now)
         };

@@ -117,7 +117,7 @@ impl HistoryCoverage {
     /// Returns a slot before which every payload has expired.
     pub(super) fn get_first_unexpired_payload_slot(&self) -> Slot {
         match self.shares.share == Share::NONE && self.shares.inherited_payload_end_slot == 0 {
-            true => self.get_first_retained_payload_slot(),
+            true => self.get_first_retained_payload_slot().min(self.shares.first_archived_slot),
             false => 0,
         }
     }

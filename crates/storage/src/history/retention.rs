@@ -260,6 +260,9 @@ impl RetentionOptions {
                         && !policy.contains(segment)
                         && segment < get_segment(retention.get_first_backfilled_slot(anchor_slot))
                 }
+                Disposition::AwaitingPromise => {
+                    retention.is_below(stored_retention) || stored.contains(segment)
+                }
                 Disposition::Expired => true,
             }
         })?;

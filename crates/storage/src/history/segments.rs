@@ -28,6 +28,8 @@ pub struct ShareReport {
     pub old_missing_segments: Vec<Segment>,
     /// The stored segments that `HistoryStore::prune` deletes if its caller releases them.
     pub surplus_segments: Vec<Segment>,
+    /// The same for the payloads outside an explicit retention, which need only a promise.
+    pub unretained_segments: Vec<Segment>,
     /// The slots whose data the node will keep if they are in its share, also at its disk reserve.
     pub promised_slots: Range<Slot>,
 }
@@ -150,6 +152,10 @@ impl HistoryCoverage {
             stored_segment_count: (own_segments.len() - absent_segments.len()) as u64,
             missing_segments: missing_segments.into_iter().collect(),
             old_missing_segments: old_missing_segments.into_iter().collect(),
+            unretained_segments: Vec::from_iter(segments.clone().filter(|it| {
+                self.has_any_payload(*it)
+                    && self.classify_payloads(get_chunk_slots(*it)) == Disposition::AwaitingPromise
+            })),
             surplus_segments: segments.filter(|it| self.is_surplus(*it)).collect(),
             promised_slots: policy.get_promised_slots(self.get_anchor_slot()),
         }

@@ -29,8 +29,17 @@ pub(super) enum Disposition {
     Kept,
     /// They are deleted once the stake has promised to keep them, and other nodes announce them.
     Surplus,
+    /// Payloads that an explicit retention deletes once the stake has promised to keep them.
+    AwaitingPromise,
     /// An explicit retention deletes them.
     Expired,
+}
+
+impl Disposition {
+    /// Returns whether the data is outside an explicit retention.
+    pub fn is_unretained(self) -> bool {
+        matches!(self, Self::AwaitingPromise | Self::Expired)
+    }
 }
 
 /// The owner of a seed: a prefix of a node's identity, and one of the hash of its validators. Release 0.6.0 stored the
@@ -255,7 +264,12 @@ impl SharePolicy {
         if self.is_awaiting_update || slots.start < self.inherited_payload_end_slot {
             Disposition::Kept
         } else if slots.end <= first_retained_slot && !is_in_share {
-            self.classify_unneeded(retention, slots.start)
+            match self.classify_unneeded(retention, slots.start) {
+                Disposition::Expired if slots.start >= self.first_archived_slot && !self.is_full() => {
+                    Disposition::AwaitingPromise
+                }
+                disposition => disposition,
+            }
         } else if segment >= self.first_declined_segment && slots.start >= self.first_archived_slot
         {
             Disposition::Surplus

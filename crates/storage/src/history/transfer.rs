@@ -90,7 +90,7 @@ impl OfflineHistory {
             ItemKind::Payload => policy.classify_payloads(slot..slot + 1, anchor_slot),
             ItemKind::Period | ItemKind::Records => Disposition::Kept,
         };
-        disposition == Disposition::Expired
+        disposition.is_unretained()
     }
 
     fn list_stored_items(&self, period: Period) -> Vec<ItemId> {

@@ -273,3 +273,24 @@ fn backfill_pauses_at_the_reserve() {
     set_available_bytes(&network, joiner, 1 << 39);
     network.run_until_complete(joiner);
 }
+
+#[test]
+fn explicit_retention_keeps_unpromised_payloads_until_the_reserve() {
+    let mut network = Network::new(10);
+    let options = RetentionOptions {
+        share: "0".parse().ok(),
+        payload_retention: Some(Retention::Slots(64)),
+        ..Default::default()
+    };
+    let node = add_node_with_options(&mut network, 0, 0, options);
+    finalize_all(&mut network, 80);
+    let list_stored = |network: &Network| {
+        [OLD_SLOT, SPARSE_SLOT, UNPROMISED_SLOTS.start].map(|it| has_payload(network, node, it))
+    };
+    assert_eq!(list_stored(&network), [false, true, true]);
+    let ranges = network.nodes[&node].reader.get_coverage().get_payload_ranges();
+    assert!(ranges.iter().any(|range| range.contains(&UNPROMISED_SLOTS.start)), "{ranges:?}");
+    set_available_bytes(&network, node, 1 << 30);
+    network.run_for(2 * FIXTURE.config.get_slot_duration());
+    assert_eq!(list_stored(&network), [false; 3]);
+}

@@ -20,7 +20,7 @@ impl HistoryStore {
     /// Stores those of `payloads` that have not expired.
     pub fn put_payloads(&mut self, payloads: &VerifiedPayloads) -> Result<(), StorageError> {
         for (slot, root, envelope) in payloads.get_envelopes() {
-            if self.staged.classify_payloads(*slot..slot + 1) != Disposition::Expired {
+            if !self.staged.classify_payloads(*slot..slot + 1).is_unretained() {
                 self.payload_batch.put(*slot, *root, envelope)?;
                 self.schedule_payload_check(*slot..slot + 1);
             }
@@ -88,11 +88,11 @@ impl HistoryStore {
                 ..keys.partition_point(|key| key.0 <= slot)];
             let is_kept = |key: &BlockKey| kept_slots.contains(slot) && key.1 == root;
             let is_stored = slot_keys.iter().any(is_kept);
-            // A start with a lower share deletes surplus before it can record that.
+            // A start with a lower share or retention deletes payloads before it can record that.
             let is_lost = stored_slots.contains(slot)
                 && kept_slots.contains(slot)
                 && slot_keys.is_empty()
-                && self.staged.classify_payloads(slot..slot + 1) != Disposition::Surplus;
+                && !matches!(self.staged.classify_payloads(slot..slot + 1), Disposition::Surplus | Disposition::AwaitingPromise);
             if is_lost {
                 self.shared.report_damage(Item::Payload(slot));
             }

@@ -44,12 +44,17 @@ impl HistoryStore {
         Ok(space)
     }
 
-    /// Deletes the blocks that an explicit retention has expired, and the surplus in `released_segments`, which are
-    /// in ascending order.
-    pub fn prune(&mut self, released_segments: &[Segment]) -> Result<(), StorageError> {
+    /// Deletes the blocks that an explicit retention has expired, the surplus in `released_segments`, and the payloads
+    /// that await a promise in `promised_segments`. Both are in ascending order.
+    pub fn prune(
+        &mut self,
+        released_segments: &[Segment],
+        promised_segments: &[Segment],
+    ) -> Result<(), StorageError> {
         let is_deleted = |segment, disposition| match disposition {
             Disposition::Kept => false,
             Disposition::Surplus => released_segments.binary_search(&segment).is_ok(),
+            Disposition::AwaitingPromise => promised_segments.binary_search(&segment).is_ok(),
             Disposition::Expired => true,
         };
         // The chain store uses the payloads from its finalized block on.

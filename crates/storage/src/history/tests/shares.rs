@@ -56,7 +56,8 @@ fn restart_and_prune(
     let mut store = start_node(disk, options);
     store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
     store.update_share(update).unwrap();
-    store.prune(&Vec::from_iter(0..=END_SEGMENT)).unwrap();
+    let segments = Vec::from_iter(0..=END_SEGMENT);
+    store.prune(&segments, &segments).unwrap();
     store
 }
 
@@ -117,14 +118,14 @@ fn set_share(text: &str) -> RetentionOptions {
 fn default_deletes_only_announced_segments_outside_the_share() {
     let (mut store, disk) = create_follower(Default::default(), create_update("0.5"));
     let is_held = is_in_share("0.5");
-    store.prune(&[]).unwrap();
+    store.prune(&[], &[]).unwrap();
     check_stored(&store, |_| true, |_| true);
     let report = build_report(&store);
     assert!(report.is_complete && report.record.has_surplus);
     assert!((0..END_SEGMENT).all(|it| report.record.announces(it) == is_held(it)));
     let surplus_segment = *report.surplus_segments.first().unwrap();
     let held_segment = (0..3).chain(31..34).find(|it| is_held(*it)).unwrap();
-    store.prune(&[surplus_segment.min(held_segment), surplus_segment.max(held_segment)]).unwrap();
+    store.prune(&[surplus_segment.min(held_segment), surplus_segment.max(held_segment)], &[]).unwrap();
     check_stored(&store, |it| it != surplus_segment, |it| it != surplus_segment);
 
     let store = restart_and_prune(&disk, Default::default(), create_update("0.5"));
@@ -349,7 +350,7 @@ fn full_node_never_announces_a_segment_that_it_may_delete_and_refills_after_reco
     set_available_bytes(49);
     store.update_share(update).unwrap();
     CHAIN.archive(&mut store, 8100, LAST_SLOT).unwrap();
-    store.prune(&[]).unwrap();
+    store.prune(&[], &[]).unwrap();
     check_stored(&store, |_| true, |_| true);
     let report = build_report(&store);
     assert!(report.record.is_full && !report.is_complete && report.surplus_segments[0] == 33);
@@ -383,7 +384,7 @@ fn power_loss_at_any_write_of_a_deletion_keeps_the_share_and_leaks_no_file() {
         store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
         let original = disk.copy_synced();
         disk.fail_after(write_count);
-        let result = store.prune(&Vec::from_iter(0..END_SEGMENT));
+        let result = store.prune(&Vec::from_iter(0..END_SEGMENT), &[]);
         let disk = Arc::new(disk.copy_synced());
         // Removals are not synced.
         copy_files(&original, &disk, "payloads-");
