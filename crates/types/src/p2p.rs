@@ -152,6 +152,9 @@ pub enum Refusal {
 pub enum RequestError {
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// Replaces `Refusal::InvalidRequest` from a peer whose negotiated wire version is that of release 0.5.3.
+    #[error("the peer's release does not know the request")]
+    Unsupported,
     #[error("the request timed out")]
     Timeout,
     #[error("the peer disconnected")]
@@ -178,7 +181,7 @@ pub enum AdvertisedHistory {
     Recent,
     /// The node is backfilling, and serves what it has verified.
     Partial,
-    /// Every slot since genesis.
+    /// The record of every slot since genesis. Release 0.5.3 reads it as every block.
     Complete,
 }
 

@@ -121,6 +121,9 @@ pub struct ShareRecord {
     pub is_full: bool,
     /// The node stores old segments outside its share.
     pub has_surplus: bool,
+    /// The node stores every finalized block. It is not sent, and decides what peers of release 0.5.3 are told.
+    #[ssz(skip_serializing, skip_deserializing)]
+    pub has_all_blocks: bool,
 }
 
 impl ShareRecord {

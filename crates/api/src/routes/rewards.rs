@@ -53,21 +53,22 @@ async fn find_block_rewards(server: &Arc<Server>, id: &str) -> ApiResult<(BlockR
     let find_recent = move |server: &Server| {
         let reader = BlockReader::new(server);
         let location = reader.locate_block(id)?;
-        let (block, snapshot) = (reader.read_block(location)?, server.require_snapshot()?);
-        let root = block.message.tree_hash_root();
+        // Every node has the header, also outside its share.
+        let (header, snapshot) = (reader.read_outline(location)?.0, server.require_snapshot()?);
+        let root = header.tree_hash_root();
         let rewards = Monitor::read_rewards(server, &snapshot, |it| it.find_block(root).cloned());
-        Ok((block, location.is_finalized, snapshot, rewards))
+        Ok((header.slot, location, snapshot, rewards))
     };
-    let (block, is_finalized, snapshot, rewards) =
+    let (slot, location, snapshot, rewards) =
         Arc::clone(server).run_long_read_task(find_recent).await?;
     if let Some(rewards) = rewards {
-        return Ok((rewards, is_finalized));
+        return Ok((rewards, location.is_finalized));
     }
-    let subject = format!("the rewards of the block of slot {}", block.message.slot);
-    let Some(parent_slot) = block.message.slot.checked_sub(1) else {
+    let subject = format!("the rewards of the block of slot {slot}");
+    let Some(parent_slot) = slot.checked_sub(1) else {
         return Err(ApiError::NotFound("the genesis block has no rewards".into()));
     };
-    if !is_finalized {
+    if !location.is_finalized {
         return Err(ApiError::NotHeld {
             subject,
             cause: "the block is not on the head's recent chain",
@@ -77,6 +78,7 @@ async fn find_block_rewards(server: &Arc<Server>, id: &str) -> ApiResult<(BlockR
         server.archived_states.read_state(parent_slot, &snapshot.finalized.state).await;
     let parent_state = parent_state.map_err(|error| replace_gone_cause(error, subject))?;
     let replay = move |server: &Server| {
+        let block = BlockReader::new(server).read_block(location)?;
         let mut state = BeaconState::clone(&parent_state);
         apply_block(&mut state, &block, &server.config, false)
             .and_then(|_| {

@@ -125,3 +125,12 @@ async fn failed_fetch_gets_503_with_its_cause() {
         assert!(code == 503 && message.contains(expected), "{code}: {message}");
     }
 }
+
+#[tokio::test]
+async fn rewards_of_a_block_outside_the_share_get_410_without_a_state_archive() {
+    let (holder, mut joiner, _) = start_nodes().await;
+    joiner.backfill_records(&holder, 0);
+    let path = "/eth/v1/beacon/rewards/blocks/2";
+    let (code, body) = send_request(joiner.client.get_url(), path, "*/*").await;
+    assert_eq!(code, 410, "{}", String::from_utf8_lossy(&body));
+}

@@ -84,7 +84,7 @@ impl From<RequestError> for Failure {
     fn from(error: RequestError) -> Self {
         match error {
             RequestError::Refused(Refusal::Busy) => Self::Busy,
-            RequestError::Refused(_) => Self::Unavailable,
+            RequestError::Refused(_) | RequestError::Unsupported => Self::Unavailable,
             RequestError::Timeout | RequestError::Disconnected | RequestError::Malformed => {
                 Self::NoResponse
             }

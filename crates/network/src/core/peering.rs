@@ -123,9 +123,12 @@ impl NetworkCore {
     ) {
         let Some(path) = self.transport.get_path_state(connection) else { return };
         let suffix = (claim, message.create_extension());
-        match path.wire_version >= 2 && suffix != Default::default() {
-            true => self.send_peer_frame(connection, kind | CLAIM_FLAG, &(message, suffix)),
-            false => self.send_peer_frame(connection, kind, message),
+        if path.is_legacy() {
+            self.send_peer_frame(connection, kind, &message.to_legacy());
+        } else if suffix == Default::default() {
+            self.send_peer_frame(connection, kind, message);
+        } else {
+            self.send_peer_frame(connection, kind | CLAIM_FLAG, &(message, suffix));
         }
     }
 

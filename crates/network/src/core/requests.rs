@@ -193,10 +193,19 @@ impl NetworkCore {
         peer: PeerId,
         result: Result<Bytes, RequestError>,
     ) {
+        let path =
+            self.peers.get(&peer).and_then(|it| self.transport.get_path_state(it.connection));
+        let is_legacy = path.is_some_and(|path| path.is_legacy());
+        let result = match result {
+            Err(RequestError::Refused(Refusal::InvalidRequest)) if is_legacy => {
+                Err(RequestError::Unsupported)
+            }
+            result => result,
+        };
         let (outcome, observation) = match &result {
             Ok(body) if body.is_empty() => ("ok", None),
             Ok(body) => ("ok", Some(Observation::Transfer { byte_count: body.len() })),
-            Err(RequestError::Refused(_)) => ("refused", None),
+            Err(RequestError::Refused(_) | RequestError::Unsupported) => ("refused", None),
             Err(RequestError::Disconnected) => ("disconnected", None),
             Err(RequestError::Timeout) => ("timeout", Some(Observation::Timeout)),
             Err(RequestError::Malformed) => ("malformed", Some(Observation::BrokenClaim)),

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use cassowary_types::Root;
 use cassowary_types::p2p::{AdvertisedHistory, PeerId};
-use cassowary_types::share::{Segment, ShareRecord};
+use cassowary_types::share::{Segment, Share, ShareRecord};
 use ssz_derive::{Decode, Encode};
 
 use super::scope::Scope;
@@ -85,6 +85,14 @@ impl PeerRecord {
             AdvertisedHistory::Partial => 1,
             AdvertisedHistory::Complete => 2,
         };
+    }
+
+    /// Release 0.5.3 takes `AdvertisedHistory::Complete` for every block, and not only every record.
+    fn to_legacy(mut self, has_all_blocks: bool) -> Self {
+        if self.get_history() == AdvertisedHistory::Complete && !has_all_blocks {
+            self.set_history(AdvertisedHistory::Partial);
+        }
+        self
     }
 
     pub(super) fn has_history(&self) -> bool {
@@ -187,6 +195,8 @@ pub struct ShareExtension {
 pub trait PeerMessage: ssz::Encode + ssz::Decode {
     fn create_extension(&self) -> ShareExtension;
     fn apply_extension(&mut self, extension: ShareExtension);
+    /// Returns the message for a peer of release 0.5.3.
+    fn to_legacy(&self) -> Self;
 }
 
 fn list_shares(records: impl Iterator<Item = PeerRecord>) -> Vec<ShareRecord> {
@@ -205,6 +215,10 @@ impl PeerMessage for Hello {
         self.record.share = extension.shares.first().copied().unwrap_or_default();
         (self.needed_segment, self.is_transfer) = (extension.needed_segment, extension.is_transfer);
     }
+
+    fn to_legacy(&self) -> Self {
+        Self { record: self.record.to_legacy(self.record.share.has_all_blocks), ..self.clone() }
+    }
 }
 
 impl PeerMessage for HelloReply {
@@ -219,6 +233,18 @@ impl PeerMessage for HelloReply {
             [&mut self.record].into_iter().chain(self.hints.iter_mut().map(|it| &mut it.record));
         records.zip(extension.shares).for_each(|(record, share)| record.share = share);
         self.is_transfer = extension.is_transfer;
+    }
+
+    fn to_legacy(&self) -> Self {
+        let mut reply = self.clone();
+        reply.record = self.record.to_legacy(self.record.share.has_all_blocks);
+        for Hint { record, .. } in &mut reply.hints {
+            // A node without a share runs that release itself.
+            let ShareRecord { share, first_segment, end_segment, .. } = record.share;
+            let has_all_segments = share == Share::ALL && first_segment == 0 && end_segment > 0;
+            *record = record.to_legacy(has_all_segments || record.share == ShareRecord::default());
+        }
+        reply
     }
 }
 

@@ -65,6 +65,13 @@ pub struct PathState {
     pub overdue_duration: Duration,
 }
 
+impl PathState {
+    /// Returns whether the peer runs release 0.5.3 or an earlier one.
+    pub fn is_legacy(&self) -> bool {
+        self.wire_version < 2
+    }
+}
+
 pub struct Transport {
     config: Config,
     endpoint: Endpoint,

@@ -66,6 +66,8 @@ pub struct TestNode {
     pub downloaded_bytes: usize,
     /// It sends `NetworkCommand::LimitResponse` for each request.
     pub limits_responses: bool,
+    /// It answers each request with this.
+    pub refusal: Option<Refusal>,
     /// It leaves its events in the core.
     pub is_consumer_stopped: bool,
     /// It runs only at multiples of this time, and so acknowledges late.
@@ -109,6 +111,7 @@ impl TestNetwork {
             is_downloading: false,
             downloaded_bytes: 0,
             limits_responses: false,
+            refusal: None,
             is_consumer_stopped: false,
             run_interval: None,
             deadline: now,
@@ -307,7 +310,7 @@ impl TestNode {
                 let byte_count = usize::from_le_bytes(body[..].try_into().unwrap());
                 Some(NetworkCommand::Respond {
                     id: *id,
-                    result: Ok(Bytes::from_static(&ZEROS[..byte_count])),
+                    result: self.refusal.map_or(Ok(Bytes::from_static(&ZEROS[..byte_count])), Err),
                 })
             }
             NetworkEvent::Response { id, peer, result: Ok(body) }

@@ -17,6 +17,7 @@ const RECORD: ShareRecord = ShareRecord {
     first_payload_segment: 0,
     is_full: false,
     has_surplus: false,
+    has_all_blocks: false,
 };
 
 fn list_reported_shares(network: &TestNetwork, index: usize) -> Vec<(PeerId, ShareRecord, bool)> {
@@ -37,16 +38,51 @@ fn count_events(
     network.nodes[index].events.iter().filter(|(_, event)| is_counted(event)).count()
 }
 
+/// Returns two connected nodes, the first of which has `wire_version`.
+fn connect_with_wire_version(wire_version: u32) -> TestNetwork {
+    let topology = Topology::new_worldwide([AccessLink::DATA_CENTRE; 2], 1);
+    let create_config = |index| CoreConfig {
+        wire_version: if index == 0 { wire_version } else { 2 },
+        crypto: Crypto::Tls,
+        ..create_config(index)
+    };
+    TestNetwork::new(topology, create_config).wait_for_connections()
+}
+
+#[test]
+fn peer_of_release_0_5_3_is_told_of_complete_history_only_with_all_blocks() {
+    use AdvertisedHistory::{Complete, Partial};
+    for (wire_version, has_all_blocks, expected) in
+        [(1, false, Partial), (1, true, Complete), (2, false, Complete)]
+    {
+        let (mut network, record) =
+            (connect_with_wire_version(wire_version), ShareRecord { has_all_blocks, ..RECORD });
+        network.send_command(1, ChannelId::History, NetworkCommand::AdvertiseShare(record));
+        network.send_command(1, ChannelId::History, NetworkCommand::AdvertiseHistory(Complete));
+        network.run_for(2 * SLOT_DURATION);
+        assert_eq!(network.nodes[0].core.get_peer_table().peers[0].history, expected);
+    }
+}
+
+#[test]
+fn only_a_refusal_under_wire_version_1_marks_a_request_as_unsupported() {
+    for (wire_version, expected) in
+        [(1, RequestError::Unsupported), (2, Refusal::InvalidRequest.into())]
+    {
+        let mut network = connect_with_wire_version(wire_version);
+        network.nodes[0].refusal = Some(Refusal::InvalidRequest);
+        let request = create_request(1, 0, Service::History, 100);
+        network.send_command(1, ChannelId::History, NetworkCommand::Request(request));
+        network.run_for(SECOND);
+        let is_expected = |event: &NetworkEvent| matches!(event, NetworkEvent::Response { result, .. } if *result == Err(expected));
+        assert_eq!(count_events(&network, 1, is_expected), 1, "wire version {wire_version}");
+    }
+}
+
 #[test]
 fn changed_share_of_a_node_behind_a_nat_reaches_only_peers_that_can_decode_it() {
     for (wire_version, expected) in [(1, vec![]), (2, vec![(get_peer(1), RECORD, false)])] {
-        let topology = Topology::new_worldwide([AccessLink::DATA_CENTRE; 2], 1);
-        let create_config = |index| CoreConfig {
-            wire_version: if index == 0 { wire_version } else { 2 },
-            crypto: Crypto::Tls,
-            ..create_config(index)
-        };
-        let mut network = TestNetwork::new(topology, create_config).wait_for_connections();
+        let mut network = connect_with_wire_version(wire_version);
         network.send_command(1, ChannelId::History, NetworkCommand::AdvertiseShare(RECORD));
         network.run_for(2 * SLOT_DURATION);
         assert_eq!(list_reported_shares(&network, 0), expected);

@@ -18,9 +18,7 @@ use cassowary_history::{BlocksRequest, HistoryAnchor, PayloadRequest, VerifyErro
 use cassowary_state::Anchor;
 use cassowary_storage::HistoryReader;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::p2p::{
-    AdvertisedHistory, NetworkCommand, PeerId, Refusal, RequestError, RequestId,
-};
+use cassowary_types::p2p::{AdvertisedHistory, NetworkCommand, PeerId, RequestError, RequestId};
 use cassowary_types::{Decode, Slot, Timestamp};
 
 use super::assemblies::{Assemblies, FetchTarget, VerifiedPiece};
@@ -145,7 +143,7 @@ impl Backfill {
     ) -> Result<(), VerifyError> {
         // After a lost announcement, the next request must not wait for a further change.
         let base = self.peer_announcements.remove(&peer).map(|(announcement, _)| announcement);
-        let is_retried = !is_legacy && response == Err(Refusal::InvalidRequest.into());
+        let is_retried = !is_legacy && response == Err(RequestError::Unsupported);
         outbox.legacy_peers.extend(is_retried.then_some(peer));
         self.items.finish_poll(peer, if is_retried { now } else { now + POLL_RETRY_INTERVAL });
         let Ok(bytes) = response else { return Ok(()) };

@@ -9,7 +9,7 @@ use cassowary_history::backfill::limits::REQUEST_TIMEOUT;
 use cassowary_history::checkpoint::{CheckpointDownload, CheckpointError, Route, RouteDownload};
 use cassowary_history::messages::{HistoryQuery, MAX_SPAN_OFFER_BYTES};
 use cassowary_state::{Anchor, BeaconState, Registry};
-use cassowary_types::p2p::{PeerId, RequestError, RequestId, Service};
+use cassowary_types::p2p::{PeerId, Refusal, RequestError, RequestId, Service};
 use cassowary_types::{Checkpoint, Decode, Timestamp};
 
 use super::jobs::Task;
@@ -82,6 +82,11 @@ impl HistoryService {
         let Some(download) = self.download.as_mut().and_then(|it| it.get_route(route)) else {
             return Ok(());
         };
+        // A route treats a peer that does not know its query like one of another chain.
+        let result = result.map_err(|error| match error {
+            RequestError::Unsupported => Refusal::InvalidRequest.into(),
+            error => error,
+        });
         match (query, result) {
             (CheckpointQuery::Status, _) if !self.peers.contains(&peer) => {}
             (CheckpointQuery::Status, result) if route == Route::Span => {

@@ -44,7 +44,7 @@ pub(super) struct Outbox {
     purposes: BTreeMap<RequestId, Purpose>,
     next_request_id: u64,
     id_range_count: u64,
-    /// The connected peers that have refused a query as invalid, as release 0.5.3 does.
+    /// The connected peers that have answered with `RequestError::Unsupported`.
     pub legacy_peers: BTreeSet<PeerId>,
 }
 

@@ -96,7 +96,8 @@ impl ShareTask {
         let mut promised_segments = Vec::new();
         for segment in self.unretained_segments {
             // A node without the blocks has deleted them or has never had them, so others keep the segment.
-            let has_blocks = reader.has_blocks(segment * SLOTS_PER_CHUNK..(segment + 1) * SLOTS_PER_CHUNK);
+            let has_blocks =
+                reader.has_blocks(segment * SLOTS_PER_CHUNK..(segment + 1) * SLOTS_PER_CHUNK);
             match read_promise(reader, segment) {
                 Some(false) => unpromised_segments.push(segment),
                 None if has_blocks => {}
@@ -261,11 +262,15 @@ impl Shares {
             // Missing blocks will show the promise.
             let unretained_segments = (self.report.unretained_segments.iter().copied())
                 .filter(|segment| self.report.missing_segments.binary_search(segment).is_err());
-            let unretained_segments = Vec::from_iter(unretained_segments.take_while(|_| may_delete));
+            let unretained_segments =
+                Vec::from_iter(unretained_segments.take_while(|_| may_delete));
             let has_candidates = !announced_segments.is_empty() || !unretained_segments.is_empty();
             if is_outdated || has_candidates || now >= self.next_measurement_at {
                 (self.is_running, self.next_job_at) = (true, now + MIN_JOB_INTERVAL);
-                outbox.start_job(Task::UpdateShare(ShareTask { announced_segments, unretained_segments }));
+                outbox.start_job(Task::UpdateShare(ShareTask {
+                    announced_segments,
+                    unretained_segments,
+                }));
             }
         }
         if std::mem::replace(&mut self.advertised, self.report.record) != self.report.record {
@@ -292,7 +297,7 @@ impl Shares {
         (self.applied_update, self.next_measurement_at) =
             (outcome.update, now + config.get_slot_duration());
         self.is_surplus_unchecked |= self.report.surplus_segments != previous.surplus_segments
- || self.report.unretained_segments != previous.unretained_segments;
+            || self.report.unretained_segments != previous.unretained_segments;
         let record_space = |space| {
             self.growth_meter.record_space(space, received_bytes, config.get_slot_duration(), now)
         };

@@ -127,7 +127,7 @@ impl PieceRequest {
     ) -> Result<(), Failure> {
         let is_legacy = self.query.is_legacy();
         let bytes = result.map_err(|error| {
-            if error == Refusal::InvalidRequest.into() && outbox.legacy_peers.insert(self.peer) {
+            if error == RequestError::Unsupported && outbox.legacy_peers.insert(self.peer) {
                 return Failure::Obsolete;
             }
             if error != Refusal::Busy.into() {

@@ -95,7 +95,7 @@ impl Sync {
     ) -> Result<(), StorageError> {
         let result = match (result, &fetch.subject) {
             (
-                Err(RequestError::Refused(Refusal::InvalidRequest)),
+                Err(RequestError::Unsupported),
                 FetchRequest::Payloads(_) | FetchRequest::PayloadPiece(_),
             ) if fetch.encoding != Encoding::Legacy => {
                 self.fetches.mark_legacy(fetch.peer, context.now);
@@ -113,8 +113,8 @@ impl Sync {
             }
             (Err(error), FetchRequest::FinalizedBlocks(_)) => {
                 self.fetches.survey.record_error(fetch.peer, error);
-                let is_legacy = fetch.encoding == Encoding::Compressed
-                    && error == Refusal::InvalidRequest.into();
+                let is_legacy =
+                    fetch.encoding == Encoding::Compressed && error == RequestError::Unsupported;
                 Err(if is_legacy { Failure::Obsolete } else { Failure::Request(error) })
             }
             (Err(error), _) => Err(Failure::Request(error)),

@@ -77,7 +77,7 @@ impl SourceSurvey {
         *answer = match error {
             RequestError::Refused(Refusal::Busy) => return,
             // Release 0.5.3 does not decode the request for compressed blocks.
-            RequestError::Refused(Refusal::InvalidRequest) => Answer::Serves(Encoding::Plain),
+            RequestError::Unsupported => Answer::Serves(Encoding::Plain),
             _ => Answer::Refuses,
         };
     }

@@ -127,6 +127,7 @@ impl HistoryCoverage {
             end_segment: narrow(run.end),
             first_payload_segment: narrow(policy.first_archived_slot.div_ceil(SLOTS_PER_CHUNK)),
             is_full: policy.is_full(),
+            has_all_blocks: self.has_all_chunks(),
             has_surplus: other_segments.iter().any(has_old_data),
         };
         let first_common_segment =

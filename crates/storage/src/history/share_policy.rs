@@ -265,7 +265,9 @@ impl SharePolicy {
             Disposition::Kept
         } else if slots.end <= first_retained_slot && !is_in_share {
             match self.classify_unneeded(retention, slots.start) {
-                Disposition::Expired if slots.start >= self.first_archived_slot && !self.is_full() => {
+                Disposition::Expired
+                    if slots.start >= self.first_archived_slot && !self.is_full() =>
+                {
                     Disposition::AwaitingPromise
                 }
                 disposition => disposition,

@@ -107,6 +107,10 @@ pub enum Observation {
     InvalidSeals {
         count: u64,
     },
+    /// The segments whose payloads a node that is at its disk reserve has deleted since it started.
+    PrunedAtReserve {
+        segment_count: u64,
+    },
     Ban {
         peer_id: String,
         reason: String,

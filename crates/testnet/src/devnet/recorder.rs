@@ -31,6 +31,7 @@ const MAX_STATUS_LATENCY: Duration = Duration::from_secs(2);
 const POLL_PHASE: f64 = 0.95;
 /// Ends the requests for an orphaned block that no node has any longer.
 const MAX_BLOCK_REQUEST_COUNT: u32 = 256;
+const PRUNED_PAYLOADS_METRIC: &str = "cassowary_history_pruned_segments_total{kind=\"payloads\"}";
 const RECEIVED_BYTES_METRIC: &str = "cassowary_network_received_bytes_total";
 
 type Ranges = Vec<(Slot, Slot)>;
@@ -269,6 +270,11 @@ impl Recorder {
                 self.record_peers(&mut banned_peers).await;
                 self.record_traffic().await;
                 self.record_invalid_seals().await;
+                if status.history.disk.is_some_and(|disk| disk.at_reserve)
+                    && let Some(segment_count) = self.read_counter(PRUNED_PAYLOADS_METRIC).await
+                {
+                    self.sink.record(Observation::PrunedAtReserve { segment_count }).await;
+                }
             }
         }
     }

@@ -11,7 +11,7 @@ use cassowary_storage::{HistoryOptions, StorageError};
 use cassowary_testnet::hostile::history::{Behaviour, Forger, ForgerOptions, Reply};
 use cassowary_types::p2p::{
     AdvertisedHistory, InboundId, NetworkCommand, NetworkEvent, Offense, OutboundRequest, PeerId,
-    Refusal, RequestError, RequestId, Service,
+    RequestError, RequestId, Service,
 };
 use cassowary_types::{Decode, Encode, Epoch, Root, Timestamp};
 use rand::{RngExt, SeedableRng};
@@ -338,7 +338,7 @@ impl Network {
             let query = HistoryRequest::from_ssz_bytes(&body).ok().map(|request| request.query);
             let is_unknown = query.as_ref().is_some_and(HistoryQuery::is_refused_by_legacy_peers);
             if is_unknown && self.legacy_peers.contains(&peer) {
-                let result = Err(Refusal::InvalidRequest.into());
+                let result = Err(RequestError::Unsupported);
                 return self.schedule(
                     Duration::from_millis(HONEST_DELAY_MS.start),
                     Event::Response(id, result),

@@ -156,3 +156,53 @@ fn node_with_a_gap_that_it_does_not_backfill_advertises_only_recent_history() {
     assert!(network.nodes[&node].reader.get_coverage().is_verified(100));
     assert_eq!(network.advertisements[&node], AdvertisedHistory::Recent);
 }
+
+#[test]
+fn rejoined_node_advertises_complete_history_only_once_its_gap_is_closed() {
+    let mut network = Network::new(12);
+    let node = network.add_joiner(0);
+    network.get_node(node).finalize(3);
+    network.run_until_complete(node);
+    let has_all_blocks = |network: &Network| {
+        network.nodes[&node].reader.get_coverage().build_share_report().record.has_all_blocks
+    };
+    assert!(
+        network.advertisements[&node] == AdvertisedHistory::Complete && has_all_blocks(&network)
+    );
+    network.get_node(node).initialize(get_anchor(40));
+    network.run_for(Duration::from_secs(60));
+    assert!(
+        network.advertisements[&node] == AdvertisedHistory::Partial && !has_all_blocks(&network)
+    );
+    network.add_holder();
+    network.run_until(|network| network.nodes[&node].service.get_progress().are_blocks_complete);
+    assert!(
+        network.advertisements[&node] == AdvertisedHistory::Complete && has_all_blocks(&network)
+    );
+}
+
+#[test]
+fn restore_of_the_chain_directory_deletes_nothing_of_a_join_chunk_that_no_peer_has() {
+    let mut network = Network::new(12);
+    let node = network.add_joiner(3);
+    let finalize = |network: &mut Network, node, epoch| {
+        network.get_node(node).finalize(epoch);
+        network.run_for(Duration::from_secs(1));
+    };
+    finalize(&mut network, node, 20);
+    let chain_backup = Arc::new(network.nodes[&node].chain_disk.copy_synced());
+    finalize(&mut network, node, 23);
+    let history_disk = Arc::new(network.remove_node(node).history_disk.copy_synced());
+
+    let mut restored = Node::open(history_disk, chain_backup, HistoryOptions::default(), 0);
+    restored.service.set_finalized(get_anchor(20).clone());
+    let node = network.add_node(restored);
+    network.run_for(Duration::from_secs(1));
+    [22, 26].into_iter().for_each(|epoch| finalize(&mut network, node, epoch));
+    let reader = network.remove_node(node).restart(0).reader;
+    for (slot, built) in FIXTURE.blocks.range(96..256) {
+        assert!(reader.get_block(*slot).unwrap() == *built.block, "slot {slot}");
+        let expected = FIXTURE.included_slots.contains(slot).then_some(&*built.envelope);
+        assert!(reader.get_payload(*slot).ok().as_ref() == expected, "slot {slot}");
+    }
+}

@@ -203,9 +203,9 @@ impl Network {
             && matches!(body, Ok(ChainRequest::Payloads(_) | ChainRequest::PayloadPiece(_)));
         let (result, delay) = match behaviour {
             Behaviour::Legacy | Behaviour::Streaming { is_legacy: true, .. } if is_new_request => {
-                (Err(Refusal::InvalidRequest.into()), ROUND_TRIP)
+                (Err(RequestError::Unsupported), ROUND_TRIP)
             }
-            Behaviour::Legacy if is_compressed => (Err(Refusal::InvalidRequest.into()), ROUND_TRIP),
+            Behaviour::Legacy if is_compressed => (Err(RequestError::Unsupported), ROUND_TRIP),
             Behaviour::ForgingLastPiece if matches!(body, Ok(ChainRequest::PayloadPiece(piece)) if piece.index == 9) =>
             {
                 let mut piece = result.unwrap().to_vec();

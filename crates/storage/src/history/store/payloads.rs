@@ -92,7 +92,10 @@ impl HistoryStore {
             let is_lost = stored_slots.contains(slot)
                 && kept_slots.contains(slot)
                 && slot_keys.is_empty()
-                && !matches!(self.staged.classify_payloads(slot..slot + 1), Disposition::Surplus | Disposition::AwaitingPromise);
+                && !matches!(
+                    self.staged.classify_payloads(slot..slot + 1),
+                    Disposition::Surplus | Disposition::AwaitingPromise
+                );
             if is_lost {
                 self.shared.report_damage(Item::Payload(slot));
             }

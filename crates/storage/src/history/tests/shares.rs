@@ -125,7 +125,9 @@ fn default_deletes_only_announced_segments_outside_the_share() {
     assert!((0..END_SEGMENT).all(|it| report.record.announces(it) == is_held(it)));
     let surplus_segment = *report.surplus_segments.first().unwrap();
     let held_segment = (0..3).chain(31..34).find(|it| is_held(*it)).unwrap();
-    store.prune(&[surplus_segment.min(held_segment), surplus_segment.max(held_segment)], &[]).unwrap();
+    store
+        .prune(&[surplus_segment.min(held_segment), surplus_segment.max(held_segment)], &[])
+        .unwrap();
     check_stored(&store, |it| it != surplus_segment, |it| it != surplus_segment);
 
     let store = restart_and_prune(&disk, Default::default(), create_update("0.5"));
@@ -302,6 +304,7 @@ fn joiner_fetches_exactly_its_share_and_announces_only_what_it_stores() {
         check_stored(&store, is_in_share(share), is_in_share(share));
         let report = build_report(&store);
         assert!(report.is_complete && report.stored_segment_count == report.segment_count);
+        assert_eq!(report.record.has_all_blocks, share == "1");
     }
 }
 
