@@ -14,6 +14,7 @@ mod indistinguishable_runs;
 mod ledger;
 mod light_client;
 mod light_client_faults;
+mod light_client_records;
 mod load;
 mod on_demand;
 mod publishing;

@@ -23,14 +23,18 @@ const MAX_OPTIMISTIC_AGE_SLOTS: u64 = 6;
 const MAX_FINALIZED_AGE_SLOTS: u64 = 5 * SLOTS_PER_EPOCH;
 /// Bounds the wait that a server with false, long slots can cause.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(16);
+/// Bounds the delay of a backlog by servers that send their updates slowly.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct LightClient<'a> {
     pub arguments: &'a Arguments,
     pub servers: Servers,
     pub progress: RefCell<Progress<'a>>,
-    signature_scheme: SignatureScheme,
+    pub signature_scheme: SignatureScheme,
     /// The contents of `--network`.
     file_config: Option<NetworkConfig>,
+    /// When `refresh_trust` next asks for updates.
+    refresh_time: Instant,
 }
 
 /// Returns the bootstrap of `root`, and the scheme that it proves. Fails if that is not
@@ -162,7 +166,14 @@ impl<'a> LightClient<'a> {
         }
         arguments.state.iter().try_for_each(|path| state.save(path))?;
         let progress = Progress::new(arguments, follower, state).into();
-        Ok(Self { arguments, servers, progress, signature_scheme: proven_scheme, file_config })
+        Ok(Self {
+            arguments,
+            servers,
+            progress,
+            signature_scheme: proven_scheme,
+            file_config,
+            refresh_time: Instant::now(),
+        })
     }
 
     pub async fn print_headers(&mut self) -> anyhow::Result<()> {
@@ -180,6 +191,22 @@ impl<'a> LightClient<'a> {
         Ok(())
     }
 
+    /// Asks the servers for updates once, if an epoch has passed since that was done, so that the trust
+    /// outlasts a backlog. A failure is left to `follow_until`, since the backlog needs no update.
+    pub async fn refresh_trust(&mut self) {
+        if Instant::now() < self.refresh_time {
+            return;
+        }
+        let retry_timeout = std::mem::take(&mut self.servers.retry_timeout);
+        _ = tokio::time::timeout(REFRESH_TIMEOUT, self.fetch_updates(|_| false)).await;
+        self.servers.retry_timeout = retry_timeout;
+        let summary = self.progress.get_mut().follower.get_rules_summary();
+        let slot_duration_ms = summary.map(|it| it.slot_duration_ms).filter(|it| *it != 0);
+        let slot_duration =
+            slot_duration_ms.map_or(MAX_POLL_INTERVAL, |it| Duration::from_millis(it.into()));
+        self.refresh_time = Instant::now() + slot_duration * SLOTS_PER_EPOCH as u32;
+    }
+
     /// Applies each server's updates as they arrive, so that a stale server need not cancel the
     /// request to a slow one, nor wait for it. Returns the time of the next call.
     async fn fetch_updates(
@@ -191,7 +218,8 @@ impl<'a> LightClient<'a> {
         // Returns the server's next poll time with its clock, or `None` for no delay.
         let process_updates = async |node: &ApiClient, server: &Server| {
             *server.poll_time.lock() = None;
-            let mut follower = progress.borrow().follower.clone();
+            let start_follower = progress.borrow().follower.clone();
+            let mut follower = start_follower.clone();
             let domain = follower.get_proven_domain();
             let known_config = file_config.cloned().or_else(|| server.config.lock().clone());
             let config = match known_config.filter(|it| Some(it.genesis_validators_root) == domain)
@@ -210,7 +238,12 @@ impl<'a> LightClient<'a> {
             let has_new_committee =
                 match node.advance_follower(&mut follower, clock, record_step).await {
                     Ok(has_new_committee) => has_new_committee,
-                    Err(FollowError::Expired(error)) => return Ok(Err(error.into())),
+                    // A slow server can let this copy expire, while others keep the client current.
+                    Err(FollowError::Expired(error))
+                        if !progress.borrow().follower.is_ahead_of(&start_follower) =>
+                    {
+                        return Ok(Err(error.into()));
+                    }
                     Err(error) => return Err(classify_error(node, &config, error).await),
                 };
             let mut progress = progress.borrow_mut();

@@ -3,8 +3,9 @@
 use std::path::Path;
 
 use anyhow::Context;
+use cassowary_light_client::HistoryRecord;
 use cassowary_node::state_file::{read_optional_state_file, write_state_file};
-use cassowary_types::Slot;
+use cassowary_types::{Root, Slot, TreeHash};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
@@ -15,6 +16,17 @@ pub struct Position {
     builder_index: Option<u64>,
     /// The output of every earlier slot is complete.
     pub next_slot: Slot,
+    /// `None` before the first output, and in a file of release 0.6.0.
+    pub chain: Option<ChainIdentity>,
+}
+
+/// Identifies the chain whose slots have been output.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ChainIdentity {
+    /// The operator's root. Another one can be of the same chain.
+    pub trusted_root: Root,
+    /// The slot and the block root of the first and of the last record.
+    pub blocks: [(Slot, Root); 2],
 }
 
 impl Position {
@@ -31,7 +43,15 @@ impl Position {
         let stored = path.map(read_position).transpose()?.flatten();
         let stored =
             stored.filter(|it| (it.from_slot, it.builder_index) == (from_slot, builder_index));
-        Ok(stored.unwrap_or(Self { from_slot, builder_index, next_slot: from_slot }))
+        Ok(stored.unwrap_or(Self { from_slot, builder_index, next_slot: from_slot, chain: None }))
+    }
+
+    /// Moves past `record`, which was proven from the operator's `trusted_root`.
+    pub fn advance(&mut self, record: &HistoryRecord, trusted_root: Root) {
+        let block = (record.slot, record.header.tree_hash_root());
+        let first_block = self.chain.map_or(block, |chain| chain.blocks[0]);
+        self.chain = Some(ChainIdentity { trusted_root, blocks: [first_block, block] });
+        self.next_slot = record.slot + 1;
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {

@@ -1,5 +1,6 @@
 //! Proves finalized slots and their payloads.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
@@ -7,17 +8,17 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use cassowary_api::BlockId;
-use cassowary_api::client::ApiClient;
+use cassowary_api::client::{ApiClient, ClientError};
 use cassowary_light_client::HistoryRecord;
 use cassowary_storage::sync_parent_directory;
 use cassowary_types::constants::SELF_BUILD_INDEX;
-use cassowary_types::{ExecutionPayload, Root, Slot, TreeHash};
+use cassowary_types::{BeaconBlockHeader, ExecutionPayload, Root, SignatureScheme, Slot, TreeHash};
 use futures::future::join_all;
 
 use super::Arguments;
 use super::following::LightClient;
 use super::output::print_record;
-use super::position_file::Position;
+use super::position_file::{ChainIdentity, Position};
 use super::servers::{Failure, Server, Servers};
 use super::unpacking::unpack_payload;
 
@@ -75,15 +76,7 @@ pub async fn output_records(
         if needs_payload(record) && !payloads.contains_key(&slot) {
             let window = records[index..].iter().copied().filter(needs_payload).take(window_length);
             let window = Vec::from_iter(window.filter(|it| !payloads.contains_key(&it.slot)));
-            let fetch_window = async |node: &ApiClient, _: &Server| {
-                let results = join_all(window.iter().map(|it| fetch_payload(node, it))).await;
-                let mut results = results.into_iter();
-                // A later payload that fails is requested again when it is the first.
-                let first_payload = results.next().transpose()?;
-                Ok(Vec::from_iter(first_payload.into_iter().chain(results.flatten())))
-            };
-            let name = format!("the payload of slot {slot}");
-            let fetched = servers.fetch(&name, fetch_window).await?;
+            let fetched = fetch_window(servers, &window).await?;
             let max_bytes = fetched.iter().map(|it| it.transactions.len()).fold(1, usize::max);
             window_length = (WINDOW_BYTES / max_bytes).clamp(MIN_WINDOW_LENGTH, MAX_WINDOW_LENGTH);
             payloads.extend(fetched.into_iter().map(|payload| (payload.slot, payload)));
@@ -100,6 +93,34 @@ pub async fn output_records(
     Ok(())
 }
 
+/// Returns the payload of the first record of `window`, and those of the others that arrive with it.
+async fn fetch_window(
+    servers: &mut Servers,
+    window: &[&HistoryRecord],
+) -> anyhow::Result<Vec<ExecutionPayload>> {
+    let (payloads, length) = (RefCell::new(Vec::new()), Cell::new(window.len()));
+    let fetch_payloads = async |node: &ApiClient, _: &Server| {
+        // A retry asks for one payload. Behind a round-robin proxy, the first of equal batches can reach
+        // the same node each time.
+        let records = &window[..length.replace(1)];
+        let results = join_all(records.iter().map(|it| fetch_payload(node, it))).await;
+        let mut failure = None;
+        for (index, result) in results.into_iter().enumerate() {
+            match result {
+                Ok(payload) => payloads.borrow_mut().push(payload),
+                Err(forgery @ Failure::Forgery(..)) => failure = Some(forgery),
+                Err(error) if index == 0 => failure = Some(error),
+                // It is requested again when it is the first.
+                Err(_) => {}
+            }
+        }
+        failure.map_or(Ok(()), Err)
+    };
+    let slot = window[0].slot;
+    let result = servers.fetch(&format!("the payload of slot {slot}"), fetch_payloads).await;
+    result.map(|()| payloads.into_inner())
+}
+
 fn verify_record(record: &HistoryRecord, slot: Slot, root: Root) -> Result<(), Failure> {
     record.verify(slot, root).map_err(|error| Failure::Forgery("record", error.to_string()))
 }
@@ -109,27 +130,83 @@ impl LightClient<'_> {
     pub async fn print_records(&mut self, first_slot: Slot, last_slot: Slot) -> anyhow::Result<()> {
         let position_path = self.arguments.position_file.as_deref();
         let mut position = Position::load(position_path, first_slot, self.arguments.builder)?;
-        let mut slot = position.next_slot;
-        if slot >= self.progress.get_mut().follower.get_finalized_header().slot {
-            tracing::info!("following the chain until slot {slot} is finalized");
+        let trusted_root = self.progress.get_mut().state.trusted_root;
+        let mut header = self.progress.get_mut().follower.get_finalized_header();
+        if position.next_slot >= header.slot {
+            tracing::info!("following the chain until slot {} is finalized", position.next_slot);
         }
-        while slot <= last_slot {
-            self.follow_until(|it| it.follower.get_finalized_header().slot > slot).await?;
-            let header = self.progress.get_mut().follower.get_finalized_header();
-            let count = (last_slot.min(header.slot - 1) - slot + 1).min(RECORDS_PER_REQUEST);
-            let root = header.tree_hash_root();
-            let get_records = async |node: &ApiClient, _: &Server| {
-                let records = node.get_history_records(slot, count, Some(root)).await?;
-                (slot..).zip(&records).try_for_each(|(slot, it)| verify_record(it, slot, root))?;
-                Ok(records)
-            };
-            let records = self.servers.fetch("the record", get_records).await?;
+        if let Some((path, chain)) = position_path.zip(position.chain)
+            && chain.trusted_root != trusted_root
+        {
+            self.check_chain(chain, path, &mut header).await?;
+        }
+        while position.next_slot <= last_slot {
+            if position.next_slot < header.slot && last_slot >= header.slot {
+                self.refresh_trust().await;
+            }
+            let records = self.fetch_records(position.next_slot, last_slot, &mut header).await?;
             output_records(self.arguments, &mut self.servers, &records).await?;
-            slot += count;
-            position.next_slot = slot;
+            records.iter().for_each(|record| position.advance(record, trusted_root));
             position_path.iter().try_for_each(|path| position.save(path))?;
         }
         Ok(())
+    }
+
+    /// Fails unless the client's chain has the blocks of `chain`, which is from the position file `path`.
+    async fn check_chain(
+        &mut self,
+        chain: ChainIdentity,
+        path: &Path,
+        header: &mut BeaconBlockHeader,
+    ) -> anyhow::Result<()> {
+        // The last block proves the first, but a new network can take long to reach its slot.
+        let is_last_finalized = chain.blocks[1].0 < header.slot;
+        for (slot, expected) in chain.blocks.into_iter().skip(is_last_finalized.into()) {
+            let actual = self.fetch_records(slot, slot, header).await?[0].header.tree_hash_root();
+            ensure!(
+                actual == expected,
+                "the position file {} is of another network: slot {slot} has the block {actual}, \
+                 expected {expected}; remove the file to start at --from-slot",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns one or more records from `first_slot` on. They are proven from the finalized `header`,
+    /// which advances only if it has to, since its Merkle proofs rest on no further signature.
+    async fn fetch_records(
+        &mut self,
+        first_slot: Slot,
+        last_slot: Slot,
+        header: &mut BeaconBlockHeader,
+    ) -> anyhow::Result<Vec<HistoryRecord>> {
+        if header.slot <= first_slot {
+            self.follow_until(|it| it.follower.get_finalized_header().slot > first_slot).await?;
+            *header = self.progress.get_mut().follower.get_finalized_header();
+        }
+        loop {
+            let count = (last_slot.min(header.slot - 1) - first_slot + 1).min(RECORDS_PER_REQUEST);
+            let root = header.tree_hash_root();
+            let get_records = async |node: &ApiClient, _: &Server| {
+                let records = node.get_history_records(first_slot, count, Some(root)).await?;
+                let mut slots = (first_slot..).zip(&records);
+                slots.try_for_each(|(slot, it)| verify_record(it, slot, root))?;
+                Ok(records)
+            };
+            let result = self.servers.fetch("the record", get_records).await;
+            let newest_header = self.progress.get_mut().follower.get_finalized_header();
+            // A backlog can outlast the checkpoints that servers keep.
+            let is_gone =
+                |error: &anyhow::Error| error.downcast_ref().is_some_and(ClientError::is_gone);
+            if !result.as_ref().is_err_and(is_gone)
+                || newest_header == *header
+                || self.signature_scheme != SignatureScheme::Bls
+            {
+                return result;
+            }
+            *header = newest_header;
+        }
     }
 }
 

@@ -16,7 +16,8 @@ pub fn unpack_payload(directory: &Path, builder_index: u64, payload: &[u8]) -> i
     let path = directory.join(format!("{builder_index}-{:016x}", header.stream_id));
     let partial_path = path.with_extension("partial");
     if path.try_exists()? {
-        return Ok(());
+        // The last process may have died before its rename was durable.
+        return sync_parent_directory(&path);
     }
     let length = match partial_path.metadata() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
