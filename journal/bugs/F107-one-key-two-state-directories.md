@@ -19,3 +19,10 @@ The hash makes builders with equal maxima share the slots. The locks, the wait a
 **Cost.** A publisher with a `--bid-value` below 10⁶ exits with an error. Maxima within 10⁶ of each other do not rank strictly.
 
 **Tests.** `copies_of_a_key_with_one_bid_value_count_no_payload_twice` in `crates/cassowary/tests/api/publishing.rs`, those of `crates/node/src/builder/progress.rs`, and the simulator's `publishing` family, which catches the planted `shared-nonce`.
+
+## The remaining pair in a million
+
+Since [F660](F660-publisher-with-an-old-state-directory.md), the nonce is the directory's. Two directories with equal nonces stop at the first included payload that only one of them has signed, and say why. They still share the payloads that are equal in content, slot and branch before that. Packed inputs have none, because of their stream IDs.
+
+A longer nonce does not fit. Two publishers of one equal message can differ only in the value and the slot of their bids, and the default maximum has 2 × 10⁶ values. A nonce for each slot would make every pair of long equal inputs collide once in 10⁶ slots, without any sign.
+`equal_nonces_count_an_equal_payload_twice` shows the rest.

@@ -1,10 +1,22 @@
-# F660: A publisher with an old state directory repeats messages (a limit)
+# F660: A publisher with an old state directory repeated messages
 
-An independent check restored `--state-dir` from a backup of the same unfinished run. The publisher continued from the backup's position, published 15 of 40 lines twice, and exited with code 0.
-The manual had named only a lost directory, which repeats the whole input.
+**Found by** an independent model-run test, `restored_publisher_repeats_messages`. After `--state-dir` was restored from a backup, the lines since the backup were included twice, with exit code 0.
 
-**Why it stays.** A payload carries only the user's bytes, so the directory is the one record of which bids belong to an input. If a later process ran after the backup, its nonce is lost with the directory,
-and its payloads equal those of another publisher with the same key, which is allowed.
+**Cause.** The directory is the one record of which bids belong to an input, and nothing compared it with the chain. Each process drew its own nonce, so a backup could not recognize the bids of later ones. That is why this was first called a limit.
 
-**Not built.** If no process has started since the backup, an included payload with a stored nonce and no record proves the rollback. Finding one takes the record of every slot since the last save, before the first bid of
-each restart. That would catch only some restores, and would make every restart depend on a node with the whole history.
+**Fix.** The directory has one nonce. A payload leaves only after its record is durable, so an included payload with that nonce, the key's signature and no record in any progress file proves a rollback.
+The walk of a branch and the history records now cover every slot since the last checked one. A branch with such a payload gets no bid. Once it is finalized, the publisher exits with code 1. No node's claim can cause that exit.
+
+| Option | Why it lost |
+| --- | --- |
+| Refuse any unknown bid of the key | Several publishers may share a key |
+| A nonce for each input | A backup from before an input cannot know since when to search, once another input has run |
+| Compare the builder index | A key file can lack it, and a node can lie about it. A record's `bid_branch` has the root of the signature, which the key can recompute |
+| Adopt the lost payloads and continue | Possible for one input, by their hashes, but not for payloads of an unknown input. Not built |
+
+**Cost.** A start reads one history record for each slot since the directory's last run, and bids only after that: 113 requests to each node after a day. Copies of one directory refuse each other's payloads.
+A generating builder with the same key matches the nonce with one bid in a million, which causes a refusal.
+
+**What remains.** A lost directory equals a second publisher with the same key and input, which must publish. A winning bid whose payload was not included and whose record was lost is missing from `--max-spend`.
+
+**Tests.** `restored_directory_is_refused_and_the_newest_one_continues`, `backup_from_before_an_input_is_refused_until_its_nonce_is_removed`, `restored_progress_gets_no_bid_on_a_branch_with_its_lost_payloads`, and a restored publisher in the simulator's `publishing` family.

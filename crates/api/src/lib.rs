@@ -23,6 +23,7 @@ mod migration;
 mod monitor;
 mod negotiation;
 mod on_demand;
+mod outdated_builders;
 mod parameters;
 mod query;
 mod request_body;

@@ -33,6 +33,7 @@ use crate::limits::{
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
 use crate::monitor::Monitor;
+use crate::outdated_builders::TermsRequests;
 use crate::query::PacedQuery;
 use crate::routes::{BidCache, RecordCache, build_router, create_record_cache};
 use crate::schema::BidParent;
@@ -66,6 +67,7 @@ pub(crate) struct Server {
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
     /// One for each slot that may be asked about, so that clients of different slots share answers too.
     pub bid_parents_queries: [PacedQuery<Slot, Vec<BidParent>>; MAX_BID_SLOT_DISTANCE as usize + 1],
+    pub terms_requests: TermsRequests,
     pub memory: Arc<MemoryBudget>,
     pub downloads: StreamLimit,
     pub download_congestion: CongestionLimit,
@@ -110,6 +112,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         record_cache: create_record_cache(),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
+        terms_requests: TermsRequests::default(),
         memory: MemoryBudget::new(MAX_REQUEST_MEMORY_BYTES),
         downloads: StreamLimit::new("downloads", "downloads", max_download_count),
         download_congestion: CongestionLimit::new(),

@@ -154,6 +154,7 @@ impl ApiClient {
         }
         let http_client = builder
             .redirect(reqwest::redirect::Policy::none())
+            .user_agent("cassowary")
             .pool_idle_timeout(CLIENT_IDLE_TIMEOUT)
             .build()
             .map_err(ClientError::Certificates)?;

@@ -21,6 +21,7 @@ use crate::error::{ApiError, ApiResult};
 use crate::limits::{MAX_BID_BODY_BYTES, MAX_BID_SLOT_DISTANCE, MAX_ENVELOPE_BODY_BYTES};
 use crate::memory::Account;
 use crate::negotiation::{Format, parse_content_type};
+use crate::outdated_builders::has_headers_of_earlier_release;
 use crate::parameters::{PathText, QueryString, parse_choice, parse_parameter};
 use crate::query::send_query;
 use crate::schema::{BuilderFunds, BuilderTerms};
@@ -57,7 +58,11 @@ pub async fn get_terms(
     let slot = parse_parameter("slot", &slot)?;
     let public_key = PublicKey(query.parse_required("public_key")?);
     let state = &server.require_snapshot()?.head_state;
-    Ok(encode_data(BuilderTerms::new(state, &server.config, &public_key, slot)))
+    let terms = BuilderTerms::new(state, &server.config, &public_key, slot);
+    if let Some(BuilderFunds { index, .. }) = terms.builder {
+        server.terms_requests.record_request(index, server.config.get_slot_at(read_system_time()));
+    }
+    Ok(encode_data(terms))
 }
 
 impl BuilderTerms {
@@ -77,6 +82,9 @@ pub async fn submit_bid(
     request: Request,
 ) -> ApiResult<()> {
     let build_query = |body, reply| Query::SubmitBid { body, reply };
+    let may_be_outdated = has_headers_of_earlier_release(request.headers());
+    let check_bid =
+        move |server: &Server, body, format| check_bid(server, body, format, may_be_outdated);
     submit_message(server, &account, request, MAX_BID_BODY_BYTES, check_bid, build_query).await
 }
 
@@ -113,7 +121,12 @@ pub(super) enum SubmissionStatus {
     Known,
 }
 
-fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<SubmissionStatus> {
+fn check_bid(
+    server: &Server,
+    body: Bytes,
+    format: Format,
+    may_be_outdated: bool,
+) -> ApiResult<SubmissionStatus> {
     let (bid, body) = decode_body::<SignedExecutionPayloadBid>(body, format)?;
     let snapshot = server.require_snapshot()?;
     let builder_index = bid.message.builder_index;
@@ -124,8 +137,17 @@ fn check_bid(server: &Server, body: Bytes, format: Format) -> ApiResult<Submissi
     if !server.config.signature_scheme.verify(key, message, &bid.signature) {
         return Err(ApiError::BadRequest("bid signature is invalid".into()));
     }
+    let (state, config) = (&snapshot.head_state, &server.config);
+    if may_be_outdated
+        && config
+            .schedule
+            .advance_rules(*state.get_rules(), get_epoch(bid.message.slot))
+            .has_ledger()
+    {
+        let current_slot = config.get_slot_at(read_system_time());
+        server.terms_requests.require_recent_request(builder_index, current_slot)?;
+    }
     // The head thread checks a bid on any other parent, and drops an insolvent one silently.
-    let state = &snapshot.head_state;
     if bid.message.parent_block_root == state.get_latest_block_root() {
         let result = check_bid_funds(state, &bid.message, &server.config.schedule);
         result.map_err(|error| ApiError::BadRequest(format!("the bid is not covered: {error}")))?;

@@ -43,7 +43,7 @@ pub struct Arguments {
     #[arg(long, requires = "payloads")]
     pack: bool,
     /// Keeps the progress of --payloads, from which a restart with the same input continues, and the
-    /// unfinalized payloads
+    /// unfinalized payloads. It publishes no input twice
     /// [default: the key file's path with .state added].
     #[arg(long, value_name = "DIR", requires = "payloads")]
     state_dir: Option<PathBuf>,
@@ -111,9 +111,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(build_payloads(arguments));
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
-    // This comes last, since a kill between it and the exit makes the next run repeat the input.
     let publication = result?.filter(|_| !keeps_progress);
-    Ok(publication.map_or(Ok(()), Publication::remove_progress)?)
+    Ok(publication.map_or(Ok(()), Publication::record_completion)?)
 }
 
 async fn build_payloads(arguments: Arguments) -> anyhow::Result<Option<Publication>> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
-use cassowary_light_client::{BootstrapError, Follower};
+use cassowary_light_client::{BootstrapError, Follower, TrustError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{NetworkConfig, Root, Rules, read_system_time};
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use super::trusted_root::TrustedRoots;
 
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node cannot tell a wrong root from one that it has not yet verified, and answers 503 to both.
+/// This many in succession refuse a root that only the operator vouches for.
 const MAX_BOOTSTRAP_ROUNDS: u64 = 4 * SLOTS_PER_EPOCH;
 /// Finality is usually 2 to 3 epochs old.
 const MAX_FINALIZED_AGE_SLOTS: u64 = 5 * SLOTS_PER_EPOCH;
@@ -36,6 +37,9 @@ enum ProofError {
     Stale(u64),
     #[error("its genesis_time is {actual}, expected {expected}")]
     GenesisTime { actual: u64, expected: u64 },
+    /// The newest root that the publisher knows has expired, so no node can help.
+    #[error(transparent)]
+    Expired(TrustError),
     #[error(transparent)]
     Bootstrap(#[from] BootstrapError),
     #[error(transparent)]
@@ -75,18 +79,17 @@ impl<'a> FinalityProver<'a> {
         sender: mpsc::Sender<Event>,
     ) -> PublishError {
         let node = &self.nodes[node_index].clone().with_progress_timeout(PROGRESS_TIMEOUT);
-        let mut failure_count = 0;
+        let (mut failure_count, mut unavailable_count) = (0, 0);
         loop {
             let start_time = Instant::now();
-            match self.follow_chain(node_index, node, &sender).await {
+            let result = self.follow_chain(node_index, node, &sender).await;
+            let is_refused = self.record_refusal(node_index, &result, &mut unavailable_count);
+            match result {
                 Ok(()) => failure_count = 0,
-                Err(ProofError::Follow(FollowError::Expired(error))) => {
+                Err(error) if is_refused || matches!(error, ProofError::Expired(_)) => {
                     return PublishError::TrustedRoot(error.to_string());
                 }
                 Err(error) => {
-                    if self.record_refusal(node_index, &error, failure_count) {
-                        return PublishError::TrustedRoot(error.to_string());
-                    }
                     if failure_count % SLOTS_PER_EPOCH == TOLERATED_FAILURE_COUNT {
                         tracing::warn!(node = node.get_url(), %error, "cannot prove finality");
                     }
@@ -97,14 +100,26 @@ impl<'a> FinalityProver<'a> {
         }
     }
 
-    /// Returns whether every node refuses the start of the proof. `failure_count` rounds have failed before.
-    fn record_refusal(&self, node_index: usize, error: &ProofError, failure_count: u64) -> bool {
-        let mut refusals = self.refusals.lock();
-        refusals[node_index] = match error {
-            ProofError::NoBootstrap(ClientError::Status { code: 503, .. }) => {
-                failure_count >= MAX_BOOTSTRAP_ROUNDS
+    /// Returns whether every node refuses the start of the proof. `unavailable_count` counts the
+    /// node's successive answers of 503.
+    fn record_refusal(
+        &self,
+        node_index: usize,
+        result: &Result<(), ProofError>,
+        unavailable_count: &mut u64,
+    ) -> bool {
+        let TrustedRoots { stored_root, given_root, .. } = *self.trusted_roots;
+        let may_be_wrong = stored_root.is_none() && given_root != self.config.genesis_block_root;
+        let (earlier_count, mut refusals) =
+            (std::mem::take(unavailable_count), self.refusals.lock());
+        refusals[node_index] = match result {
+            Err(ProofError::NoBootstrap(ClientError::Status { code: 503, .. })) => {
+                *unavailable_count = earlier_count + 1;
+                may_be_wrong && earlier_count >= MAX_BOOTSTRAP_ROUNDS
             }
-            ProofError::NoBootstrap(cause) | ProofError::NoRules(cause) => !cause.is_transient(),
+            Err(ProofError::NoBootstrap(cause) | ProofError::NoRules(cause)) => {
+                !cause.is_transient()
+            }
             _ => false,
         };
         !refusals.contains(&false)
@@ -131,22 +146,34 @@ impl<'a> FinalityProver<'a> {
         if self.trusted_roots.accepts_old_checkpoint {
             follower.accept_old_checkpoint(read_system_time());
         }
-        follower.renew_trust(read_system_time()).map_err(FollowError::Expired)?;
+        follower.renew_trust(read_system_time()).map_err(ProofError::Expired)?;
         Ok(follower.with_majority_finality())
     }
 
-    /// Another node can have the newest root, so only its error counts.
-    async fn create_follower(&self, node: &ApiClient) -> Result<Follower, ProofError> {
-        let TrustedRoots { stored_root, given_root, .. } = *self.trusted_roots;
+    /// Returns a copy of the shared follower, or else a new one. While the nodes lack the stored root,
+    /// the given one stands in for it. Only an error of the stored root counts then, since another
+    /// node or a later round can supply that.
+    async fn select_follower(&self, node: &ApiClient) -> Result<Follower, ProofError> {
+        let TrustedRoots { stored_root, stored_slot, given_root, .. } = *self.trusted_roots;
+        let shared_follower = self.follower.lock().clone().map(|mut follower| {
+            let is_fallback = follower.get_finalized_header().slot < stored_slot;
+            let result = follower.renew_trust(read_system_time());
+            (is_fallback, result.map(|()| follower).map_err(ProofError::Expired))
+        });
+        let fallback = match shared_follower {
+            Some((false, result)) => return result,
+            shared_follower => shared_follower.map(|(_, result)| result),
+        };
         match self.bootstrap_follower(node, stored_root.unwrap_or(given_root)).await {
-            Err(error @ ProofError::NoBootstrap(_)) if stored_root.is_some() => {
-                self.bootstrap_follower(node, given_root).await.map_err(|_| error)
-            }
+            Err(error @ ProofError::NoBootstrap(_)) if stored_root.is_some() => match fallback {
+                Some(result) => result.map_err(|_| error),
+                None => self.bootstrap_follower(node, given_root).await.map_err(|_| error),
+            },
             result => result,
         }
     }
 
-    /// Gives the machine the rules of the follower's finalized header, if they are those of `node`.
+    /// Gives the machine the rules of the follower's finalized header, if `node` supplies them.
     async fn share_rules(
         &self,
         follower: &Follower,
@@ -154,15 +181,26 @@ impl<'a> FinalityProver<'a> {
         sender: &mpsc::Sender<Event>,
     ) {
         let Some(summary) = follower.get_rules_summary() else { return };
-        if summary.version == 0 || self.rules.lock().is_some_and(|rules| summary.matches(&rules)) {
+        if self.rules.lock().is_some_and(|rules| summary.matches(&rules)) {
             return;
         }
-        if let Some(rules) =
-            node.get_rules().await.ok().map(|it| it.rules).filter(|it| summary.matches(it))
-        {
+        let rules = match summary.version {
+            // Such a summary is all zero, and matches any parameters.
+            0 => Some(Rules::VERSION_1),
+            _ => node.get_finalized_rules().await.ok().filter(|it| summary.matches(it)),
+        };
+        if let Some(rules) = rules {
             *self.rules.lock() = Some(rules);
             _ = sender.send(Event::RulesProven(rules)).await;
         }
+    }
+
+    /// Judges the expiry of a copy of `follower`. A slow node can cause one while others keep the
+    /// publisher current.
+    fn classify_expiry(&self, follower: &Follower, error: TrustError) -> ProofError {
+        let is_outdated = follower.get_finalized_header().slot < self.trusted_roots.stored_slot
+            || self.follower.lock().as_ref().is_some_and(|shared| shared.is_ahead_of(follower));
+        if is_outdated { FollowError::Expired(error).into() } else { ProofError::Expired(error) }
     }
 
     async fn follow_chain(
@@ -172,25 +210,20 @@ impl<'a> FinalityProver<'a> {
         sender: &mpsc::Sender<Event>,
     ) -> Result<(), ProofError> {
         self.check_genesis_time(node_index, node.get_genesis().await?.genesis_time)?;
-        let shared_follower = self.follower.lock().clone();
-        let mut follower = match shared_follower {
-            Some(follower) => follower,
-            None => {
-                let follower = self.create_follower(node).await?;
-                self.share_rules(&follower, node, sender).await;
-                self.share_follower(&follower, sender).await;
-                follower
-            }
-        };
+        let mut follower = self.select_follower(node).await?;
+        self.share_rules(&follower, node, sender).await;
+        self.share_follower(&follower, sender).await;
         loop {
             let current_slot = self.config.get_slot_at(read_system_time());
             let clock =
                 FollowClock { current_slot, max_signature_slot: current_slot + SLOTS_PER_EPOCH };
+            let start_follower = follower.clone();
             let result = node.advance_follower(&mut follower, clock, |_| {}).await;
-            if !matches!(result, Err(FollowError::Expired(_))) {
-                self.share_follower(&follower, sender).await;
-                self.share_rules(&follower, node, sender).await;
+            if let Err(FollowError::Expired(error)) = result {
+                return Err(self.classify_expiry(&start_follower, error));
             }
+            self.share_follower(&follower, sender).await;
+            self.share_rules(&follower, node, sender).await;
             if !result? {
                 let age = current_slot.saturating_sub(follower.get_finalized_header().slot);
                 return (age <= MAX_FINALIZED_AGE_SLOTS)
@@ -217,5 +250,6 @@ impl<'a> FinalityProver<'a> {
             // The receiver outlives this future.
             _ = sender.send(Event::Finalized(header)).await;
         }
+        _ = sender.send(Event::Attested(follower.get_optimistic_header())).await;
     }
 }

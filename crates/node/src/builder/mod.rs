@@ -3,6 +3,7 @@
 //! [`machine::BuilderMachine`] makes every decision and does no I/O. `driver` gives it HTTP, threads
 //! and clocks, and the simulator gives it virtual ones. A [`PayloadSource`] supplies the contents.
 
+mod directory;
 mod driver;
 mod finality;
 mod jobs;
@@ -16,6 +17,7 @@ mod source;
 mod spool;
 mod trusted_root;
 
+pub use directory::DirectoryState;
 pub use driver::{run_builder, run_builder_with_source};
 pub use jobs::{Job, JobOutput};
 pub use key::BuilderKey;

@@ -10,18 +10,22 @@ use cassowary_types::hash::hash_parts;
 use cassowary_types::{ExecutionPayloadBid, Gwei, Root, Slot, TreeHash};
 use serde::{Deserialize, Serialize};
 
+use super::spool::Fingerprint;
+
 const NONCE_COUNT: Gwei = 1_000_000;
 /// A lower maximum leaves no value for some nonces.
 pub const MIN_PUBLISHER_BID_VALUE: Gwei = NONCE_COUNT;
-/// An unrecorded bid matters for a few slots, in which few processes can start.
-const MAX_STORED_NONCE_COUNT: usize = 8;
 
-/// Makes the bids of one process differ from those of every other process with the same key. Two
-/// processes that sign the same bid both count its payload, and only `value` is free to choose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Makes the bids of one state directory differ from those of every other with the same key. Two
+/// publishers that sign the same bid both count its payload, and only `value` is free to choose.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct BidNonce(u64);
 
 impl BidNonce {
+    pub fn new(random_number: u64) -> Self {
+        Self(random_number)
+    }
+
     /// Shifts the nonce by slot and builder, so that builders with equal maxima share the slots.
     fn compute_remainder(self, slot: Slot, builder_index: u64) -> Gwei {
         let hash = hash_parts(&[b"nonce", &slot.to_le_bytes(), &builder_index.to_le_bytes()]);
@@ -35,7 +39,7 @@ impl BidNonce {
         (max_value >= MIN_PUBLISHER_BID_VALUE).then_some(max_value - base % NONCE_COUNT)
     }
 
-    fn is_in_bid(self, bid: &ExecutionPayloadBid) -> bool {
+    pub fn is_in_bid(self, bid: &ExecutionPayloadBid) -> bool {
         bid.value % NONCE_COUNT == self.compute_remainder(bid.slot, bid.builder_index)
     }
 }
@@ -113,9 +117,16 @@ pub struct Progress {
     pub offered_count: u64,
     /// The hash of those items.
     pub offered_digest: Root,
-    /// Of the newest processes, the running one last.
+    /// The directory's nonce, for which `checked_slot` holds.
     #[serde(default)]
-    nonces: Vec<BidNonce>,
+    pub(super) nonce: Option<BidNonce>,
+    /// Every earlier slot is finalized, and includes no unrecorded payload of the directory. It is 0
+    /// until a slot has been checked.
+    #[serde(default)]
+    pub(super) checked_slot: Slot,
+    /// The inputs with the same first item that were completed earlier.
+    #[serde(default)]
+    pub(super) completed_inputs: Vec<Fingerprint>,
     /// By slot and root. No slot is finalized.
     pub(super) bids: BTreeMap<Slot, BTreeMap<Root, BidRecord>>,
 }
@@ -131,16 +142,10 @@ impl Progress {
             && records.all(|record| record.start < record.end && record.end <= self.offered_count)
     }
 
-    pub(super) fn add_nonce(&mut self, random_number: u64) -> BidNonce {
-        let nonce = BidNonce(random_number % NONCE_COUNT);
-        self.nonces.push(nonce);
-        self.nonces.drain(..self.nonces.len().saturating_sub(MAX_STORED_NONCE_COUNT));
-        nonce
-    }
-
-    /// Returns whether `bid`, which has the builder's signature, is from an earlier process.
-    pub(super) fn has_earlier_nonce(&self, bid: &ExecutionPayloadBid) -> bool {
-        self.nonces.iter().rev().skip(1).any(|nonce| nonce.is_in_bid(bid))
+    /// Returns the progress of the next input with the same first item.
+    pub(super) fn start_next_input(self, stream_id: u64) -> Self {
+        let Self { genesis_time, nonce, checked_slot, completed_inputs, .. } = self;
+        Self { nonce, checked_slot, completed_inputs, ..Self::new(genesis_time, stream_id) }
     }
 
     pub(super) fn get_finalized_position(&self) -> Position {
@@ -157,6 +162,7 @@ impl Progress {
     pub(super) fn settle_slots(&mut self, end_slot: Slot, position: Position) {
         let Position { item_count, spent } = position.merge(self.get_finalized_position());
         (self.finalized_count, self.finalized_spent) = (item_count, spent);
+        self.checked_slot = self.checked_slot.max(end_slot);
         self.bids.retain(|slot, records| {
             records.retain(|_, record| record.start >= item_count);
             *slot >= end_slot && !records.is_empty()

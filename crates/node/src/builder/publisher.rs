@@ -1,7 +1,7 @@
 //! Publishes one input, and continues it after a restart.
 //!
-//! An unfinished input has a progress file, which its first item names. The caller removes it
-//! once the whole input is finalized, so that the same input can be published again.
+//! An input has a progress file, which its first item names. The file outlives the input, since a
+//! process cannot know whether its exit code has reached the caller.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,28 +9,29 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_api::client::ApiClient;
-use cassowary_storage::{OsDisk, sync_parent_directory};
+use cassowary_storage::OsDisk;
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Gwei, NetworkConfig, Root};
+use cassowary_types::{Gwei, NetworkConfig, Root, Slot};
 use tokio::sync::{mpsc, watch};
 
+use super::directory::{PROGRESS_FORMAT_VERSION, get_nonce_path, read_progress_file};
 use super::driver::{Driver, InputLink, run_blocking};
 use super::machine::{InputStatus, PublishedInput, StopReason};
-use super::spool::compute_next_digest;
+use super::spool::{Fingerprint, compute_next_digest};
 use super::trusted_root::TrustedRoots;
 use super::{
-    BuilderKey, BuilderPolicy, Layout, MIN_PUBLISHER_BID_VALUE, PayloadSigner, Progress, Spool,
+    BuilderKey, BuilderPolicy, DirectoryState, Layout, MIN_PUBLISHER_BID_VALUE, PayloadSigner,
+    Progress, Spool,
 };
-use crate::state_file::{read_state_file, write_state_file};
+use crate::state_file::write_state_file;
 
-const PROGRESS_FORMAT_VERSION: u32 = 2;
 /// The items that one worker thread adds to the spool at a time stop at this size.
 const MAX_BATCH_BYTES: usize = 1024 * 1024;
 
 pub struct PublishOptions {
-    /// Keeps the progress of unfinished inputs, and their unfinalized payloads. It is locked, and
-    /// belongs to one builder key.
+    /// Keeps the progress of inputs, and their unfinalized payloads. It is locked, and belongs to one
+    /// builder key.
     pub state_directory: PathBuf,
     /// The finalized checkpoint from which finality is proven. `None` is the newest one that the
     /// directory has, or else the genesis block.
@@ -55,11 +56,23 @@ pub enum PublishError {
     #[error("cannot use the progress file {path}: {cause}")]
     ProgressFile { path: PathBuf, cause: io::Error },
     #[error(
-        "the input has the first payload of an unfinished run, but not all of its first \
-         {offered_count}; give the input of that run, or remove {path} to publish this one from \
-         its start"
+        "the input has the first payload of the unfinished run in {path}, but not all of its first \
+         {offered_count}; give the input of that run, or publish this one with another --state-dir"
     )]
     ChangedInput { path: PathBuf, offered_count: u64 },
+    #[error(
+        "{0} records an equal input as wholly finalized, so nothing was published; to publish it \
+         again, pass another --state-dir"
+    )]
+    RepeatedInput(PathBuf),
+    #[error(
+        "the chain includes a payload of this state directory in slot {slot}, of which the directory \
+         has no record, so it is an older backup or a copy; restore the newest one, or remove \
+         {nonce_path} if no payload from that slot on is of this input"
+    )]
+    RestoredDirectory { slot: Slot, nonce_path: PathBuf },
+    #[error("cannot use {path}: {cause}")]
+    NonceFile { path: PathBuf, cause: io::Error },
     #[error("cannot prove finality: {0}")]
     TrustedRoot(String),
     #[error(transparent)]
@@ -122,8 +135,9 @@ impl ProgressFile {
 
 /// Returns the progress in `path`, or a new one.
 fn read_progress(path: &Path, genesis_time: u64) -> io::Result<Progress> {
-    let progress = read_state_file::<Progress>(path, PROGRESS_FORMAT_VERSION)
-        .or_else(|error| read_state_file(path, 1).map_err(|_| error))?;
+    let is_of_earlier_launch =
+        |it: &Progress| it.genesis_time != genesis_time && it.offered_count == 0;
+    let progress = read_progress_file(path)?.filter(|it| !is_of_earlier_launch(it));
     match progress.unwrap_or_else(|| Progress::new(genesis_time, rand::random())) {
         progress if !progress.is_consistent() => {
             Err(io::Error::other("finalized_count or a bid's range exceeds offered_count"))
@@ -134,27 +148,35 @@ fn read_progress(path: &Path, genesis_time: u64) -> io::Result<Progress> {
                  has been launched again"
             )))
         }
-        // The last process may have died before its rename was durable.
-        progress => sync_parent_directory(path).map(|()| progress),
+        progress => Ok(progress),
     }
 }
 
-/// An input that is wholly finalized. While its progress exists, it is continued and not repeated.
+/// An input that is wholly finalized. Until one of its methods is called, an input that starts with it
+/// is continued after it.
 #[must_use]
-pub struct Publication(Option<ProgressFile>);
+pub struct Publication(Option<(ProgressFile, Fingerprint)>);
 
 impl Publication {
-    /// Lets the same input be published again. Call it only once success is certain to be reported.
+    /// Makes later calls refuse an equal input, and publish any other from its start.
+    pub fn record_completion(self) -> Result<(), PublishError> {
+        self.reset_progress(true)
+    }
+
+    /// Lets the same input be published again, also by a rerun after a crash that follows this call.
     pub fn remove_progress(self) -> Result<(), PublishError> {
-        let Some(ProgressFile { path, _directory }) = self.0 else { return Ok(()) };
-        if let Err(cause) = std::fs::remove_file(&path) {
-            return Err(PublishError::ProgressFile { path, cause });
-        }
-        // An error would make the caller repeat an input that can no longer be continued.
-        if let Err(error) = sync_parent_directory(&path) {
-            tracing::warn!(path = %path.display(), %error, "cannot sync the removal of a progress file");
-        }
-        Ok(())
+        self.reset_progress(false)
+    }
+
+    fn reset_progress(self, is_recorded: bool) -> Result<(), PublishError> {
+        let Some((file, fingerprint)) = self.0 else { return Ok(()) };
+        let result = read_progress_file(&file.path).and_then(|progress| {
+            let progress = progress.ok_or(io::ErrorKind::NotFound)?;
+            let mut progress = progress.start_next_input(rand::random());
+            progress.completed_inputs.extend(is_recorded.then_some(fingerprint));
+            write_state_file(&file.path, PROGRESS_FORMAT_VERSION, &progress)
+        });
+        result.map_err(|cause| file.describe_error(cause))
     }
 }
 
@@ -163,8 +185,8 @@ impl Publication {
 /// channel or an oversized content ends the input, and is reported once those before it are
 /// finalized.
 ///
-/// Until [`Publication::remove_progress`], a call with the same `options` and the same leading
-/// contents continues where this one stopped.
+/// Until a method of the [`Publication`] is called, a call with the same `options` and the same
+/// leading contents continues where this one stopped.
 pub async fn publish_payloads(
     config: NetworkConfig,
     key: BuilderKey,
@@ -232,10 +254,14 @@ async fn publish_input(
     let file = ProgressFile { path, _directory: disk.clone() };
     let progress =
         read_progress(&file.path, config.genesis_time).map_err(|it| file.describe_error(it))?;
+    let nonce_path = get_nonce_path(&state_directory, &signer);
+    let directory = DirectoryState::load(&state_directory, &signer, &file.path)
+        .map_err(|cause| PublishError::NonceFile { path: nonce_path.clone(), cause })?;
     let stream_id = progress.stream_id;
     let layout = if is_packed { Layout::Packed { stream_id } } else { Layout::Single };
     let spool = Arc::new(Spool::new(disk, layout, seed).map_err(PublishError::Spool)?);
     restore_spool(&spool, &mut input, &progress, &file.path).await?;
+    refuse_repeated_input(&spool, &mut input, &progress.completed_inputs, &file.path).await?;
     if is_packed {
         tracing::info!(stream_id = format!("{stream_id:016x}"), "publishing a packed stream");
     }
@@ -260,15 +286,44 @@ async fn publish_input(
     ));
     let driver =
         Driver { signer: signer.into(), policy, source: spool.clone(), nodes, trusted_roots };
-    let published_input = PublishedInput { progress, random_number: rand::random() };
+    let published_input = PublishedInput { progress, directory };
     let link = InputLink { input: published_input, status, save_progress };
     let read_input = async {
         let result = fill_spool(&spool, &mut input, &status_sender, offered_count).await;
         status_sender.send_modify(|status| status.has_ended = true);
         Ok(result)
     };
-    let (input_result, ()) = tokio::try_join!(read_input, driver.run_machine(Some(link)))?;
-    input_result.map(|()| Publication(Some(file)))
+    match tokio::try_join!(read_input, driver.run_machine(Some(link))) {
+        Err(PublishError::Stopped(StopReason::UnrecordedPayload { slot })) => {
+            Err(PublishError::RestoredDirectory { slot, nonce_path })
+        }
+        result => result?.0.map(|()| Publication(Some((file, spool.get_fingerprint())))),
+    }
+}
+
+/// Reads `input` until it differs from each of `completed_inputs`. One that fills the spool before
+/// that counts as equal.
+async fn refuse_repeated_input(
+    spool: &Arc<Spool>,
+    input: &mut Input,
+    completed_inputs: &[Fingerprint],
+    path: &Path,
+) -> Result<(), PublishError> {
+    if !completed_inputs.is_empty() {
+        tracing::info!("reading the input until it differs from those that were published earlier");
+    }
+    loop {
+        let fingerprint = spool.get_fingerprint();
+        if !completed_inputs.iter().any(|it| it.may_start_with(&fingerprint)) {
+            return Ok(());
+        }
+        let items = input.read_batch(u64::MAX).await?;
+        match items.is_empty() {
+            true if !completed_inputs.contains(&fingerprint) => return Ok(()),
+            false if spool.has_capacity(u64::MAX) => push_items(spool, items, 0).await?,
+            _ => return Err(PublishError::RepeatedInput(path.into())),
+        }
+    }
 }
 
 /// Reads `input` as far as earlier processes have offered it, and skips what they have finalized.
@@ -318,19 +373,12 @@ mod tests {
     fn progress_of_an_earlier_launch_of_the_network_is_refused() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("a.json");
-        write_state_file(&path, PROGRESS_FORMAT_VERSION, &Progress::new(1, 0)).unwrap();
+        let mut progress = Progress::new(1, 0);
+        write_state_file(&path, PROGRESS_FORMAT_VERSION, &progress).unwrap();
+        assert_eq!(read_progress(&path, 2).unwrap().genesis_time, 2);
+        progress.offered_count = 1;
+        write_state_file(&path, PROGRESS_FORMAT_VERSION, &progress).unwrap();
         let error = read_progress(&path, 2).unwrap_err();
         assert!(error.to_string().contains("genesis_time is 1, expected 2"), "{error}");
-    }
-
-    #[test]
-    fn removal_succeeds_although_its_sync_fails() {
-        let directory = tempfile::tempdir().unwrap();
-        // The removal of this link makes the parent of `path` impossible to open.
-        std::os::unix::fs::symlink(".", directory.path().join("link")).unwrap();
-        let path = directory.path().join("link/link");
-        let lock = Arc::new(OsDisk::open(directory.path()).unwrap());
-        Publication(Some(ProgressFile { path, _directory: lock })).remove_progress().unwrap();
-        assert!(!directory.path().join("link").exists());
     }
 }

@@ -78,9 +78,13 @@ impl PayloadSigner {
         Some(SignedExecutionPayloadBid { message, signature })
     }
 
-    /// Signatures are deterministic, and signing is cheaper than verifying.
     pub fn has_signed(&self, bid: &SignedExecutionPayloadBid) -> bool {
-        self.sign_root(Domain::Builder, bid.message.tree_hash_root()) == bid.signature
+        self.has_signed_with_root(&bid.message, bid.signature.tree_hash_root())
+    }
+
+    /// Signatures are deterministic, so the root of one is enough, and signing is cheaper than verifying.
+    pub fn has_signed_with_root(&self, bid: &ExecutionPayloadBid, signature_root: Root) -> bool {
+        self.sign_root(Domain::Builder, bid.tree_hash_root()).tree_hash_root() == signature_root
     }
 
     /// Returns `None` if `content` does not yield the payload that `bid` commits to.

@@ -12,6 +12,7 @@ use cassowary_storage::Disk;
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{ExecutionPayloadBid, PayloadHasher, Root};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::machine::InputStatus;
 use super::{Content, ContentRequest, PayloadSource};
@@ -19,7 +20,8 @@ use super::{Content, ContentRequest, PayloadSource};
 /// A segment goes to a file once it reaches either limit. A read starts at the start of a segment.
 const SEGMENT_BYTES: usize = 1024 * 1024;
 const SEGMENT_ITEM_COUNT: u64 = 4096;
-const FILE_PREFIX: &str = "spool-";
+/// The directory can have files of the user, such as `spool-2024`.
+const FILE_PREFIX: &str = ".cassowary-spool-";
 /// Enough for the payloads of the next slots.
 const MAX_READ_AHEAD_BYTES: u64 = 32 * 1024 * 1024;
 /// Finality takes 1 GB at the payload limit. Without finality, the input waits beyond this.
@@ -60,6 +62,24 @@ pub(super) fn compute_next_digest(digest: Root, item: &[u8]) -> Root {
     hash_parts(&[digest.as_slice(), item])
 }
 
+/// Identifies a sequence of items. Another one shows a difference by twice their common length.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Fingerprint {
+    item_count: u64,
+    digest: Root,
+    /// The start of the digest after 1, 2, 4, ... items.
+    prefix_digests: Vec<u64>,
+}
+
+impl Fingerprint {
+    /// Returns `false` if the sequence provably does not start with that of `prefix`.
+    pub fn may_start_with(&self, prefix: &Self) -> bool {
+        self == prefix
+            || (prefix.item_count < self.item_count
+                && self.prefix_digests.starts_with(&prefix.prefix_digests))
+    }
+}
+
 /// A file of items, each after its 32-bit length.
 #[derive(Clone, Copy)]
 struct Segment {
@@ -77,6 +97,7 @@ struct State {
     segments: VecDeque<Segment>,
     /// The items after the last segment.
     tail: (Segment, Vec<u8>),
+    prefix_digests: Vec<u64>,
 }
 
 pub struct Spool {
@@ -87,7 +108,9 @@ pub struct Spool {
 
 fn remove_files(disk: &dyn Disk) -> io::Result<()> {
     let names = disk.list_files()?;
-    names.iter().filter(|it| it.starts_with(FILE_PREFIX)).try_for_each(|it| disk.remove_file(it))
+    let is_segment =
+        |name: &&String| name.strip_prefix(FILE_PREFIX).is_some_and(|it| it.parse::<u64>().is_ok());
+    names.iter().filter(is_segment).try_for_each(|it| disk.remove_file(it))
 }
 
 impl Spool {
@@ -96,7 +119,8 @@ impl Spool {
         remove_files(&*disk)?;
         let start = Cursor { digest: seed, ..Cursor::default() };
         let tail = (Segment { start, end: start }, Vec::new());
-        Ok(Self { disk, layout, state: State { segments: VecDeque::new(), tail }.into() })
+        let state = State { segments: VecDeque::new(), tail, prefix_digests: Vec::new() };
+        Ok(Self { disk, layout, state: state.into() })
     }
 
     pub fn get_status(&self) -> InputStatus {
@@ -109,12 +133,21 @@ impl Spool {
         self.state.lock().tail.0.end.digest
     }
 
+    pub(super) fn get_fingerprint(&self) -> Fingerprint {
+        let state = self.state.lock();
+        let Cursor { index: item_count, digest, .. } = state.tail.0.end;
+        Fingerprint { item_count, digest, prefix_digests: state.prefix_digests.clone() }
+    }
+
     /// Adds the next item of the input. It stores none of the first `finalized_count`. One thread
     /// at a time may call it.
     pub fn push_item(&self, item: &[u8], finalized_count: u64) -> io::Result<()> {
         let end = self.state.lock().tail.0.end;
         let end = end.advance(item);
         let mut state = self.state.lock();
+        if end.index.is_power_of_two() {
+            state.prefix_digests.extend(end.digest.first_chunk().copied().map(u64::from_le_bytes));
+        }
         let (tail, bytes) = &mut state.tail;
         tail.end = end;
         if end.index <= finalized_count {
@@ -341,11 +374,38 @@ mod tests {
     }
 
     #[test]
+    fn start_and_end_remove_only_segments() {
+        let disk = Arc::<MemoryDisk>::default();
+        let user_names = [".cassowary-spool-0.bak", "spool-2024", "spool-january.log"];
+        for name in user_names.into_iter().chain([".cassowary-spool-7"]) {
+            disk.open_file(name).unwrap();
+        }
+        drop(Spool::new(disk.clone(), Layout::Single, Root::ZERO).unwrap());
+        assert_eq!(disk.list_files().unwrap(), user_names);
+    }
+
+    #[test]
+    fn fingerprints_show_a_difference_by_twice_the_common_length() {
+        let compute_fingerprint = |text: &str| {
+            let spool = Spool::new(Arc::<MemoryDisk>::default(), PACKED, Root::ZERO).unwrap();
+            text.bytes().for_each(|byte| spool.push_item(&[byte], 0).unwrap());
+            spool.get_fingerprint()
+        };
+        let fingerprint = compute_fingerprint("abcdef");
+        for text in ["", "a", "abc", "abcde", "abcdef", "abx"] {
+            assert!(fingerprint.may_start_with(&compute_fingerprint(text)), "{text}");
+        }
+        for text in ["ax", "abxd", "abcdex", "abcdefg"] {
+            assert!(!fingerprint.may_start_with(&compute_fingerprint(text)), "{text}");
+        }
+    }
+
+    #[test]
     fn damaged_segment_is_an_error() {
         let spool = fill_spool(Layout::Single, 0).0;
-        spool.disk.open_file("spool-0").unwrap().write_at(4, b"x").unwrap();
+        spool.disk.open_file(".cassowary-spool-0").unwrap().write_at(4, b"x").unwrap();
         let error = spool.build_content(&create_request(0, 1, 100)).unwrap_err();
-        assert_eq!(error.to_string(), "spool-0 is damaged");
+        assert_eq!(error.to_string(), ".cassowary-spool-0 is damaged");
     }
 
     #[test]

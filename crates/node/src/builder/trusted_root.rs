@@ -25,7 +25,10 @@ struct StoredRoot {
 pub(super) struct TrustedRoots {
     path: PathBuf,
     genesis_time: u64,
-    stored_slot: Slot,
+    /// Whether `path` is absent or was readable. Any other file can be the user's.
+    may_write: bool,
+    /// The slot of `stored_root`, or 0.
+    pub stored_slot: Slot,
     pub stored_root: Option<Root>,
     /// The operator's root, or the genesis block's.
     pub given_root: Root,
@@ -41,10 +44,14 @@ impl TrustedRoots {
         config: &NetworkConfig,
     ) -> Self {
         let (path, genesis_time) = (directory.join(FILE_NAME), config.genesis_time);
-        let stored = read_state_file::<StoredRoot>(&path, FORMAT_VERSION).unwrap_or_else(|error| {
-            tracing::warn!(path = %path.display(), %error, "cannot read the stored trusted root");
-            None
+        let stored = read_state_file::<StoredRoot>(&path, FORMAT_VERSION).inspect_err(|error| {
+            tracing::warn!(
+                path = %path.display(),
+                %error,
+                "cannot read the stored trusted root; no root is stored until the file is removed"
+            );
         });
+        let (may_write, stored) = (stored.is_ok(), stored.ok().flatten());
         let stored = stored.filter(|stored| {
             stored.genesis_time == genesis_time
                 && given_root.is_none_or(|root| root == stored.trusted_root)
@@ -52,6 +59,7 @@ impl TrustedRoots {
         Self {
             path,
             genesis_time,
+            may_write,
             stored_slot: stored.map_or(0, |it| it.finalized_slot),
             stored_root: stored.map(|it| it.finalized_root),
             given_root: (given_root.or(stored.map(|it| it.trusted_root)))
@@ -62,7 +70,7 @@ impl TrustedRoots {
 
     /// Stores the root of the finalized `header`, if that is newer than the one of the start. It blocks.
     pub fn save_root(&self, header: &BeaconBlockHeader) -> io::Result<()> {
-        if header.slot <= self.stored_slot {
+        if !self.may_write || header.slot <= self.stored_slot {
             return Ok(());
         }
         let stored = StoredRoot {
@@ -72,5 +80,22 @@ impl TrustedRoots {
             genesis_time: self.genesis_time,
         };
         write_state_file(&self.path, FORMAT_VERSION, &stored)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::ChainBuilder;
+
+    use super::*;
+
+    #[test]
+    fn file_of_the_user_is_not_replaced() {
+        let (directory, chain) = (tempfile::tempdir().unwrap(), ChainBuilder::new(1, 64));
+        let path = directory.path().join(FILE_NAME);
+        std::fs::write(&path, "0x12").unwrap();
+        let roots = TrustedRoots::load(directory.path(), None, false, chain.get_config());
+        roots.save_root(&BeaconBlockHeader { slot: 1, ..Default::default() }).unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "0x12");
     }
 }

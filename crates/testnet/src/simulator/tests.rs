@@ -287,7 +287,7 @@ fn promises_hold_under_delay_loss_reordering_and_duplication() {
 #[test]
 fn publishers_get_each_item_included_once_and_in_order() {
     let names = "finished_publishers exhausted_publishers publisher_crashes recovered_bids \
-                 lies_to_publishers slow_publisher_clocks reorgs";
+                 lies_to_publishers slow_publisher_clocks refused_restores reorgs";
     check_seeds(Family::Publishing, 0..4, names);
 }
 

@@ -174,6 +174,33 @@ async fn balance_is_spent_once_and_then_the_publisher_says_that_it_is_insolvent(
 }
 
 #[tokio::test]
+async fn paid_bid_is_refused_if_its_requests_are_those_of_release_0_5_3() {
+    for (mut network, is_paid) in
+        [(TestNetwork::start(SLOT_MS).await, false), (start_paid_network(1).await, true)]
+    {
+        let key = BuilderKey::load(&network.get_path("key.json"), &network.node.config).unwrap();
+        let signer = PayloadSigner { config: network.node.config.clone(), key };
+        let public_key = signer.config.signature_scheme.derive_public_key(&signer.key.secret_key);
+        let parent = BidParent {
+            parent_block_root: network.chain.get_head_root(),
+            parent_payload_hash: network.chain.get_state().get_latest_bid().payload_hash,
+        };
+        let bid = signer.sign_bid(2, parent, BUILDER_INDEX, 1, "a".into()).unwrap();
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let url = format!("{}/eth/v1/beacon/execution_payload_bids", network.get_url());
+        for is_refused in [is_paid, false] {
+            let request = client.post(&url).header("Content-Type", "application/octet-stream");
+            let response = tokio::spawn(request.body(bid.as_ssz_bytes()).send());
+            network.serve_until_found(|_| response.is_finished().then_some(())).await;
+            let response = response.await.unwrap().unwrap();
+            assert_eq!(response.status(), if is_refused { 400 } else { 200 });
+            assert_eq!(response.text().await.unwrap().contains("0.5.3"), is_refused);
+            network.node.client.get_builder_terms(&public_key, 2).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
 async fn outbid_publisher_warns() {
     let mut network = TestNetwork::start(SLOT_MS).await;
     network.losing_bid_count = usize::MAX;
@@ -213,7 +240,7 @@ async fn state_directory_of_format_version_1_is_continued() {
     std::fs::write(&path, progress.to_string()).unwrap();
     let builder = network.spawn_builder(&[network.get_url()], &["a", "b", "c"]);
     network.expect_success(builder, &["b", "c"]).await;
-    assert!(!path.exists());
+    assert!(std::fs::read_to_string(path).unwrap().contains("\"offered_count\":0"));
 }
 
 #[tokio::test]

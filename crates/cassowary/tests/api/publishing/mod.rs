@@ -3,6 +3,8 @@
 mod accounting;
 mod faulty_nodes;
 mod restarts;
+mod state_directory;
+mod trusted_roots;
 
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -36,6 +38,7 @@ use tokio::time::Instant;
 
 use crate::fixture::{SEED, TEST_TIMEOUT, TestNode};
 use crate::light_client::{create_client_command, start_server};
+use crate::light_client_faults::start_proxy;
 
 const BUILDER_INDEX: u64 = 1;
 const SLOT_MS: u64 = 100;

@@ -26,11 +26,6 @@ async fn restarts_continue_the_same_input_and_refuse_a_changed_one() {
     network.losing_bid_count = 0;
     let builder = network.spawn_builder(&urls, &lines);
     network.expect_success(builder, &lines).await;
-
-    // A finished input is published again.
-    let _builder = network.spawn_builder(&urls, &lines);
-    network.run_until(|network| network.included.len() > lines.len()).await;
-    assert_eq!(network.included[lines.len()].1, "a");
 }
 
 #[tokio::test]
@@ -77,7 +72,7 @@ async fn progress_outlives_a_pipe_that_ends_with_a_signal() {
     let mut builder = network.create_command(&urls, &[]).stdin(Stdio::piped()).spawn().unwrap();
     builder.stdin.take().unwrap().write_all(b"a\n").await.unwrap();
     network.expect_success(builder, &["a"]).await;
-    assert_eq!(network.read_progress(), "");
+    assert!(network.read_progress().contains("\"offered_count\":0"));
 }
 
 #[tokio::test]

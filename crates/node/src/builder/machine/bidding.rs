@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use cassowary_api::BlockId;
 use cassowary_api::schema::BidParent;
 use cassowary_types::{
-    ExecutionPayloadBid, Gwei, Rules, SignedExecutionPayloadBid, Slot, get_epoch,
+    ExecutionPayloadBid, Gwei, Rules, SignedExecutionPayloadBid, Slot, get_epoch, get_period,
 };
 
 use super::branches::{BranchWalk, get_bid_parent};
@@ -79,7 +79,7 @@ impl BuilderMachine {
                 state.round = None;
                 continue;
             };
-            match walk.resolve_position(&self.ledger.progress, &mut state.cache) {
+            match walk.resolve_position(&self.ledger, &mut state.cache) {
                 Ok(position) => {
                     let (slot, parent) = (round.slot, *parent);
                     round.parents.pop_front();
@@ -107,10 +107,11 @@ impl BuilderMachine {
         };
         let slot = round.slot;
         round.request_id = None;
-        state.is_unreachable = result.is_err() && round.parents.is_empty();
         let result = result.and_then(|response| match (response, round.parents.front_mut()) {
             (Response::Parents(parents, terms), None) => {
-                state.terms = terms.or(state.terms);
+                if terms.is_some() {
+                    (state.terms, state.terms_slot) = (terms, slot);
+                }
                 if let Some(parent) = parents.first().filter(|_| is_open) {
                     self.slots.entry(slot).or_default().likely_parents.push(*parent);
                 }
@@ -119,23 +120,29 @@ impl BuilderMachine {
                 Ok(())
             }
             (Response::Block(block), Some((_, walk))) => {
-                walk.apply_block(&block, &self.ledger.progress, &mut state.cache)
+                walk.apply_block(&block, &self.ledger, &self.signer, &mut state.cache)
             }
             _ => Err(UNEXPECTED_RESPONSE.into()),
         });
         if let Err(error) = result {
             tracing::warn!(slot, node = state.name, error, "cannot submit a bid");
-            state.round = None;
+            round.parents.pop_front();
         }
     }
 
-    /// A bid for a larger payload would be paid and never included, so proven rules cap a node's claim.
-    /// The claim covers an upgrade that the builder's schedule lacks.
+    /// A bid for a larger payload would be paid and never included, so proven rules cap the claims of
+    /// nodes. Those cover an upgrade that the builder's schedule lacks. A publisher pays more often for
+    /// smaller payloads, so it takes a lower limit only from all of its nodes.
     pub(super) fn get_max_payload_bytes(&self, node: usize, slot: Slot) -> usize {
         let rules = self.rules.unwrap_or(Rules::VERSION_1);
         let rules = self.get_config().schedule.advance_rules(rules, get_epoch(slot));
-        let limit = self.nodes[node].terms.map_or(u64::MAX, |terms| terms.max_payload_bytes);
-        limit.min(rules.parameters.max_payload_bytes) as usize
+        let nodes = if self.input.is_some() { &self.nodes[..] } else { &self.nodes[node..=node] };
+        let claims = nodes.iter().map(|state| {
+            // An upgrade starts a period.
+            let terms = state.terms.filter(|_| get_period(state.terms_slot) == get_period(slot));
+            terms.map_or(u64::MAX, |terms| terms.max_payload_bytes)
+        });
+        claims.max().unwrap_or(u64::MAX).min(rules.parameters.max_payload_bytes) as usize
     }
 
     pub(super) fn find_builder_index(&self, node: usize) -> Option<u64> {
@@ -168,7 +175,7 @@ impl BuilderMachine {
             self.warn_once_per_epoch(node, Warning::Insolvent { balance, planned_value });
         }
         let max_value = planned_value.min(balance);
-        let value = match self.ledger.nonce {
+        let value = match self.ledger.get_nonce() {
             Some(nonce) => nonce.select_value(slot, builder_index, max_value)?,
             None => max_value,
         };
@@ -183,6 +190,7 @@ impl BuilderMachine {
             || !self.is_slot_open(slot)
             || self.slots.get(&slot).is_some_and(is_covered)
             || !self.ledger.may_bid()
+            || (self.input.is_some() && self.rules.is_none())
         {
             return;
         }
@@ -218,19 +226,17 @@ impl BuilderMachine {
         let Some(index) = state.offers.iter().position(|offer| offer.job_id == id) else { return };
         let offer = &mut state.offers[index];
         let nodes = offer.waiting_nodes.clone();
-        let oversized_item = match output {
+        match output {
             JobOutput::Bid(bid, content) => {
                 if self.ledger.record_bid(&bid.message, offer.position, content) {
                     offer.bid = Some(bid);
                 }
-                None
             }
             JobOutput::Oversized(byte_count) => {
-                Some((start, StopReason::Oversized { byte_count, max_bytes }))
+                self.oversized_item = Some((start, StopReason::Oversized { byte_count, max_bytes }))
             }
-            JobOutput::NoContent | JobOutput::Envelope(..) => None,
-        };
-        nodes.iter().for_each(|node| self.nodes[*node].oversized_item = oversized_item);
+            JobOutput::NoContent | JobOutput::Envelope(..) => {}
+        }
         if offer.bid.is_none() {
             state.offers.remove(index);
             state.covered_parents.retain(|it| it.1 != parent || !nodes.contains(&it.0));
@@ -273,17 +279,17 @@ impl BuilderMachine {
 
     /// Returns why no bid can follow the finalized position.
     pub(super) fn find_stop_reason(&self) -> Option<StopReason> {
+        if let Some(slot) = self.ledger.unrecorded_slot {
+            return Some(StopReason::UnrecordedPayload { slot });
+        }
         let position = self.ledger.progress.get_finalized_position();
         if let Some(max_spend) = self.policy.get_max_spend()
             && self.get_remaining_spend(position).is_none()
         {
             return Some(StopReason::MaxSpend { spent: position.spent, max_spend });
         }
-        let nodes = self.nodes.iter().filter(|node| !node.is_unreachable);
-        let reasons = nodes.map(|node| {
-            let (index, reason) = node.oversized_item?;
-            (index == position.item_count).then_some(reason)
-        });
-        reasons.collect::<Option<Vec<_>>>()?.pop()
+        // An unsettled bid from before a lower limit can have the item.
+        let (index, reason) = self.oversized_item?;
+        (index == position.item_count && self.ledger.progress.bids.is_empty()).then_some(reason)
     }
 }

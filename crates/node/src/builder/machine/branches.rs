@@ -4,11 +4,12 @@
 //! supplies the blocks nor on the clock. A reorganization needs no handling.
 
 use cassowary_api::schema::BidParent;
-use cassowary_types::{ExecutionPayloadBid, Root, Slot};
+use cassowary_types::{ExecutionPayloadBid, Root, Slot, TreeHash};
 use hashlink::LruCache;
 
 use super::BlockSummary;
-use crate::builder::Progress;
+use super::settlement::Ledger;
+use crate::builder::PayloadSigner;
 use crate::builder::progress::Position;
 
 const MAX_CACHED_BRANCH_COUNT: usize = 64;
@@ -48,7 +49,7 @@ impl BranchCache {
     }
 }
 
-/// Follows a branch back to the newest block with a recorded bid.
+/// Follows a branch back to the newest block with a recorded bid, or to a settled slot.
 pub(super) struct BranchWalk {
     branch: BidParent,
     /// The part of the branch that is left, and a slot that its block precedes.
@@ -67,16 +68,15 @@ impl BranchWalk {
     /// that conflicts with finality the position is arbitrary, since no bid on it can matter.
     pub fn resolve_position(
         &mut self,
-        progress: &Progress,
+        ledger: &Ledger,
         cache: &mut BranchCache,
     ) -> Result<Position, Root> {
         let (parent, slot) = self.cursor;
-        let has_earlier_bid = progress.bids.range(..slot).next().is_some();
         let position = (self.position.or_else(|| cache.branches.peek(&parent).copied()))
-            .or((!has_earlier_bid).then(Position::default))
+            .or((slot <= ledger.get_first_unsettled_slot()).then(Position::default))
             .ok_or(parent.parent_block_root)?;
         // The walk does not see finalized bids, which are no longer recorded.
-        let position = position.merge(progress.get_finalized_position());
+        let position = position.merge(ledger.progress.get_finalized_position());
         // Only a fetched block proves that `branch` precedes the slot at which the walk ended.
         if parent != self.branch || self.position.is_some() {
             cache.branches.insert(self.branch, position);
@@ -88,7 +88,8 @@ impl BranchWalk {
     pub fn apply_block(
         &mut self,
         block: &BlockSummary,
-        progress: &Progress,
+        ledger: &Ledger,
+        signer: &PayloadSigner,
         cache: &mut BranchCache,
     ) -> Result<(), String> {
         let ((parent, slot), bid) = (self.cursor, &block.signed_bid.message);
@@ -96,11 +97,18 @@ impl BranchWalk {
         if block.root != root || block.slot >= slot {
             return Err(format!("expected a block before slot {slot} with the root {root}"));
         }
-        if let Some(record) = progress.find_record(bid) {
+        if let Some(record) = ledger.progress.find_record(bid) {
             let spent = record.spent.saturating_sub(bid.value);
             cache.insert_block(root, Position { item_count: record.start, spent });
             self.position =
                 Some(record.get_position(bid.payload_hash == parent.parent_payload_hash));
+        } else if bid.payload_hash == parent.parent_payload_hash
+            && ledger.is_unrecorded(bid, block.signed_bid.signature.tree_hash_root(), signer)
+        {
+            return Err(format!(
+                "the branch includes a payload of the state directory in slot {}, which has no record",
+                block.slot
+            ));
         } else {
             self.passed_roots.push(root);
             self.cursor = (get_bid_parent(bid), block.slot);

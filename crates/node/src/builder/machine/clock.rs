@@ -1,8 +1,8 @@
 //! Corrects a slow local clock by the arrival of blocks.
 //!
 //! A node that imports a block claims that the block's slot has started. The builder follows the earliest
-//! claim of its reachable nodes, so one honest node prevents an early reveal. Nodes that all lie gain
-//! nothing, since they can also drop a bid and invent its block.
+//! claim of all its nodes, so one honest node prevents an early reveal, also while it is down. Nodes that
+//! all lie gain nothing, since they can also drop a bid and invent its block.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -99,7 +99,9 @@ pub enum Event {
     /// A light client has proven this header final. The machine believes nothing else, and a publisher
     /// bids only after the first, which can be that of the trusted root.
     Finalized(BeaconBlockHeader),
-    /// The rules of a finalized header.
+    /// A majority of the sync committee has signed this header.
+    Attested(BeaconBlockHeader),
+    /// The rules of a finalized header. A publisher bids only after the first.
     RulesProven(Rules),
 }
 
@@ -111,7 +113,7 @@ pub struct InputStatus {
     pub has_ended: bool,
 }
 
-/// Why a publisher stops before its input is finalized. All earlier items are finalized then.
+/// Why a publisher stops before its input is finalized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StopReason {
     #[error(
@@ -124,4 +126,6 @@ pub enum StopReason {
          max_payload_bytes of {max_bytes}"
     )]
     Oversized { byte_count: usize, max_bytes: usize },
+    #[error("slot {slot} includes a payload with the directory's nonce and without a record")]
+    UnrecordedPayload { slot: Slot },
 }

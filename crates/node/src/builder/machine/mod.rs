@@ -37,8 +37,8 @@ use self::report::Report;
 use self::reveals::{BlockWatch, Reveal};
 pub(super) use self::settlement::TOLERATED_FAILURE_COUNT;
 use self::settlement::{Ledger, RecordFetch};
-use self::uploads::{Uplink, UploadStep};
-use super::{BuilderPolicy, Job, JobOutput, PayloadSigner, Progress};
+use self::uploads::{FirstUpload, Uplink, UploadStep};
+use super::{BuilderPolicy, DirectoryState, Job, JobOutput, PayloadSigner, Progress};
 
 /// Slots after a reveal's planned time during which the builder keeps trying.
 const REVEAL_WINDOW_SLOTS: u32 = 4;
@@ -47,24 +47,22 @@ const REVEAL_WINDOW_SLOTS: u32 = 4;
 pub struct PublishedInput {
     /// It is durable, and the source has every item that it has offered and not finalized.
     pub progress: Progress,
-    /// Differs between processes.
-    pub random_number: u64,
+    /// It is durable too.
+    pub directory: DirectoryState,
 }
 
 #[derive(Default)]
 struct NodeState {
     /// For logs.
     name: String,
-    /// Whether the last request for bid parents has failed.
-    is_unreachable: bool,
     terms: Option<BuilderTerms>,
-    /// The index of an input item that exceeds the node's payload limit.
-    oversized_item: Option<(u64, StopReason)>,
+    /// The slot for which the node has supplied `terms`.
+    terms_slot: Slot,
     clock: NodeClock,
     cache: BranchCache,
     round: Option<Round>,
     last_round_time: Option<Timestamp>,
-    /// When that round began. Its result decides whether the node's time counts, and so can move `now`.
+    /// When that round began. It bounds the rate of rounds while the nodes move `now`.
     last_round_monotonic: Duration,
     watch: BlockWatch,
     uplink: Uplink,
@@ -153,6 +151,9 @@ pub struct BuilderMachine {
     /// `None` if the source has a content for every slot.
     input: Option<InputStatus>,
     rules: Option<Rules>,
+    /// The index of an input item that exceeds the payload limit.
+    oversized_item: Option<(u64, StopReason)>,
+    first_upload: FirstUpload,
     outbox: Outbox,
     report: Report,
     time: Time,
@@ -175,6 +176,8 @@ impl BuilderMachine {
             input: input.is_some().then(InputStatus::default),
             ledger: Ledger::new(input, policy.get_max_spend().is_some()),
             rules: None,
+            oversized_item: None,
+            first_upload: FirstUpload::default(),
             outbox: Outbox::default(),
             report: Report::default(),
             time: Time::default(),
@@ -213,7 +216,11 @@ impl BuilderMachine {
             }
             Event::InputChanged(status) => self.input = self.input.map(|_| status),
             Event::Finalized(header) => self.ledger.set_finalized_header(header),
-            Event::RulesProven(rules) => self.rules = Some(rules),
+            Event::Attested(header) => self.review_uploads(&header),
+            Event::RulesProven(rules) => {
+                let is_newer = |known: &Rules| known.upgrade_epoch > rules.upgrade_epoch;
+                self.rules = self.rules.filter(is_newer).or(Some(rules));
+            }
         }
     }
 
@@ -261,7 +268,7 @@ impl BuilderMachine {
     fn set_time(&mut self, time: Time) {
         let slot_duration = self.get_config().get_slot_duration();
         let max_age = slot_duration * SLOTS_PER_EPOCH as u32;
-        let nodes = self.nodes.iter().filter(|node| !node.is_unreachable);
+        let nodes = self.nodes.iter();
         let node_time = nodes.map(|node| node.clock.estimate_time(time.monotonic, max_age)).min();
         let lag = node_time.unwrap_or_default().saturating_sub(time.system);
         (self.time, self.now) = (time, time.system);

@@ -147,7 +147,7 @@ impl BuilderMachine {
         let (start, max_end) = match self.ledger.progress.find_record(bid) {
             _ if self.input.is_none() => (0, u64::MAX),
             Some(record) => (record.start, record.end),
-            None if self.ledger.progress.has_earlier_nonce(bid) => {
+            None if self.ledger.may_be_own(bid) => {
                 let walk = BranchWalk::new(get_bid_parent(bid), bid.slot);
                 return RevealStage::Locating { walk, request_id: None };
             }
@@ -214,7 +214,7 @@ impl BuilderMachine {
         let Reveal { bid, reporters, stage } = reveal;
         let (slot, node) = (bid.slot, reporters[0]);
         if let RevealStage::Locating { walk, request_id: request_id @ None } = stage {
-            match walk.resolve_position(&self.ledger.progress, &mut self.nodes[node].cache) {
+            match walk.resolve_position(&self.ledger, &mut self.nodes[node].cache) {
                 Ok(position) => {
                     *stage =
                         RevealStage::AwaitingInput { position, item_count: position.item_count }
@@ -253,8 +253,9 @@ impl BuilderMachine {
             && let RevealStage::Locating { walk, request_id } = stage
             && request_id.take_if(|expected| *expected == id).is_some()
         {
-            let (progress, cache) = (&self.ledger.progress, &mut self.nodes[reporters[0]].cache);
-            let result = expect_block(result).and_then(|it| walk.apply_block(&it, progress, cache));
+            let cache = &mut self.nodes[reporters[0]].cache;
+            let result = expect_block(result)
+                .and_then(|it| walk.apply_block(&it, &self.ledger, &self.signer, cache));
             if result.is_err() {
                 // Another node that has the block continues the walk, or the next report does.
                 reporters.remove(0);

@@ -7,9 +7,9 @@ use cassowary_types::constants::{SLOTS_PER_EPOCH, SLOTS_PER_PERIOD};
 use cassowary_types::{BeaconBlockHeader, ExecutionPayloadBid, Root, Slot, TreeHash};
 
 use super::{BuilderMachine, PublishedInput, Purpose, Request, Response, UNEXPECTED_RESPONSE};
-use crate::builder::Progress;
 use crate::builder::jobs::ContentSummary;
 use crate::builder::progress::{BidNonce, BidRecord, Position};
+use crate::builder::{DirectoryState, PayloadSigner, Progress};
 
 const RECORDS_PER_REQUEST: u64 = 64;
 /// A node archives a checkpoint shortly after it has finalized it, so a failure is reported only
@@ -21,7 +21,7 @@ pub const TOLERATED_FAILURE_COUNT: u64 = 3;
 pub(super) struct Ledger {
     pub progress: Progress,
     /// `None` without an input, in which case nothing is saved.
-    pub nonce: Option<BidNonce>,
+    directory: Option<DirectoryState>,
     /// Whether the position of a branch matters.
     is_recording: bool,
     /// The number of the last save that has started. Saves count from 1.
@@ -31,22 +31,75 @@ pub(super) struct Ledger {
     has_unsaved_change: bool,
     /// The slot and root of the newest block that is proven final.
     finalized_block: Option<(Slot, Root)>,
-    /// Every earlier slot is finalized and counted.
-    first_open_slot: Slot,
+    /// A finalized slot that includes an unrecorded payload of the directory.
+    pub unrecorded_slot: Option<Slot>,
 }
 
 impl Ledger {
     pub fn new(input: Option<PublishedInput>, has_max_spend: bool) -> Self {
-        let Some(PublishedInput { mut progress, random_number }) = input else {
+        let Some(PublishedInput { mut progress, directory }) = input else {
             return Self { is_recording: has_max_spend, ..Self::default() };
         };
         progress.settle_slots(0, Position::default());
-        let nonce = Some(progress.add_nonce(random_number));
-        Self { progress, nonce, is_recording: true, has_unsaved_change: true, ..Self::default() }
+        if progress.nonce.replace(directory.nonce) != Some(directory.nonce) {
+            progress.checked_slot = 0;
+        }
+        progress.checked_slot = progress.checked_slot.max(directory.checked_slot);
+        let directory = Some(directory);
+        Self {
+            progress,
+            directory,
+            is_recording: true,
+            has_unsaved_change: true,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_nonce(&self) -> Option<BidNonce> {
+        self.directory.as_ref().map(|it| it.nonce)
+    }
+
+    fn get_first_bid_slot(&self) -> Slot {
+        self.progress.bids.first_key_value().map_or(Slot::MAX, |(slot, _)| *slot)
+    }
+
+    /// Returns the first slot that can include an unrecorded payload of the directory.
+    fn get_first_unchecked_slot(&self) -> Slot {
+        match (&self.directory, self.progress.checked_slot) {
+            (None, _) => Slot::MAX,
+            // The clock can have been ahead when the nonce was drawn.
+            (Some(directory), 0) => directory.first_slot.min(self.get_first_bid_slot()),
+            (Some(_), checked_slot) => checked_slot,
+        }
+    }
+
+    /// No earlier block changes the position of a branch.
+    pub fn get_first_unsettled_slot(&self) -> Slot {
+        self.get_first_bid_slot().min(self.get_first_unchecked_slot())
+    }
+
+    /// Returns whether `bid` has the directory's nonce, and is of none of its other inputs.
+    pub fn may_be_own(&self, bid: &ExecutionPayloadBid) -> bool {
+        self.directory.as_ref().is_some_and(|directory| {
+            directory.nonce.is_in_bid(bid) && !directory.other_bids.contains(&bid.tree_hash_root())
+        })
+    }
+
+    /// Returns whether a process of the directory has signed `bid`, and no input has its record.
+    pub fn is_unrecorded(
+        &self,
+        bid: &ExecutionPayloadBid,
+        signature_root: Root,
+        signer: &PayloadSigner,
+    ) -> bool {
+        bid.slot >= self.get_first_unchecked_slot()
+            && self.may_be_own(bid)
+            && self.progress.find_record(bid).is_none()
+            && signer.has_signed_with_root(bid, signature_root)
     }
 
     pub fn start_save(&mut self, monotonic: Duration) -> Option<Progress> {
-        if self.nonce.is_none() || self.save_start_time.is_some() || !self.has_unsaved_change {
+        if self.directory.is_none() || self.save_start_time.is_some() || !self.has_unsaved_change {
             return None;
         }
         (self.save_start_time, self.has_unsaved_change) = (Some(monotonic), false);
@@ -64,13 +117,13 @@ impl Ledger {
     }
 
     pub fn is_durable(&self, save_number: u64) -> bool {
-        self.nonce.is_none()
+        self.directory.is_none()
             || save_number + u64::from(self.save_start_time.is_some()) <= self.save_number
     }
 
-    /// A publisher's bids need a nonce that a later process finds, and a root to prove their finality from.
+    /// A publisher's bids need a stream ID that a later process finds, and a root to prove their finality from.
     pub fn may_bid(&self) -> bool {
-        self.nonce.is_none() || (self.is_durable(1) && self.finalized_block.is_some())
+        self.directory.is_none() || (self.is_durable(1) && self.finalized_block.is_some())
     }
 
     pub fn is_saved(&self) -> bool {
@@ -84,7 +137,7 @@ impl Ledger {
     }
 
     /// Returns whether `bid`, on a branch at `position`, may be used. It may not if finality has
-    /// passed it, since nothing would settle it.
+    /// passed it, since nothing would settle it, or if another input would count it too.
     pub fn record_bid(
         &mut self,
         bid: &ExecutionPayloadBid,
@@ -92,7 +145,11 @@ impl Ledger {
         content: ContentSummary,
     ) -> bool {
         let (progress, start) = (&mut self.progress, position.item_count);
-        if bid.slot < self.first_open_slot || start < progress.finalized_count {
+        let is_of_other_input = |it: &DirectoryState| it.other_bids.contains(&bid.tree_hash_root());
+        if bid.slot < progress.checked_slot
+            || start < progress.finalized_count
+            || self.directory.as_ref().is_some_and(is_of_other_input)
+        {
             return false;
         }
         if self.is_recording {
@@ -116,7 +173,6 @@ impl Ledger {
     fn settle_slots(&mut self, end_slot: Slot, position: Position) {
         let earlier_count = self.progress.finalized_count;
         self.progress.settle_slots(end_slot, position);
-        self.first_open_slot = self.first_open_slot.max(end_slot);
         self.has_unsaved_change = true;
         if self.progress.finalized_count > earlier_count {
             let finalized_count = self.progress.finalized_count;
@@ -129,25 +185,36 @@ impl Ledger {
     pub fn expire_bids(&mut self, current_slot: Slot) {
         let end_slot = current_slot.saturating_sub(SLOTS_PER_PERIOD);
         let records = self.progress.bids.range(..end_slot).flat_map(|(_, it)| it.values());
-        if let Some(spent) = records.map(|it| it.spent).max().filter(|_| self.nonce.is_none()) {
+        if let Some(spent) = records.map(|it| it.spent).max().filter(|_| self.directory.is_none()) {
             self.settle_slots(end_slot, Position { item_count: 0, spent });
         }
     }
 
-    /// Returns the oldest slot with a bid, and the newest one that one request covers with it, if
+    /// Returns the oldest unsettled slot, and the newest one that one request covers with it, if
     /// they precede `end_slot`.
     fn find_unsettled_slots(&self, end_slot: Slot) -> Option<(Slot, Slot)> {
-        let bids = &self.progress.bids;
-        let first_slot = *bids.range(..end_slot).next()?.0;
+        let first_slot = Some(self.get_first_unsettled_slot()).filter(|it| *it < end_slot)?;
         let end_slot = end_slot.min(first_slot.saturating_add(RECORDS_PER_REQUEST));
-        Some((first_slot, *bids.range(..end_slot).next_back()?.0))
+        match self.get_first_unchecked_slot() < end_slot {
+            true => Some((first_slot, end_slot - 1)),
+            false => Some((first_slot, *self.progress.bids.range(..end_slot).next_back()?.0)),
+        }
     }
 
     /// Settles the slots of the verified `records`, which are consecutive.
-    fn apply_records(&mut self, records: &[HistoryRecord]) {
+    fn apply_records(&mut self, records: &[HistoryRecord], signer: &PayloadSigner) {
         let (Some(first), Some(last)) = (records.first(), records.last()) else { return };
         // A bid for an earlier slot can have been recorded since the request.
         if self.find_unsettled_slots(first.slot).is_some() {
+            return;
+        }
+        let included_records = records.iter().filter(|it| it.payload_included == Some(true));
+        // The sibling of a bid in its block is its signature.
+        let unrecorded_block = included_records
+            .filter_map(|record| record.block.as_ref())
+            .find(|block| self.is_unrecorded(&block.bid, block.bid_branch[0], signer));
+        if let Some(block) = unrecorded_block {
+            self.unrecorded_slot = Some(block.bid.slot);
             return;
         }
         let positions = records.iter().filter_map(|record| {
@@ -169,8 +236,8 @@ pub(super) struct RecordFetch {
 }
 
 impl BuilderMachine {
-    /// Settles the bids before the finalized block. Unless the node's cache has that block, this takes
-    /// the history record of each bid's slot, which a node that has just joined can lack.
+    /// Settles the slots before the finalized block. Unless a node's cache has that block, this takes
+    /// their history records, which a node that has just joined can lack.
     pub(super) fn settle_bids(&mut self, node: usize) {
         let Some((end_slot, trusted_root)) = self.ledger.finalized_block else { return };
         let Some((first_slot, last_slot)) = self.ledger.find_unsettled_slots(end_slot) else {
@@ -182,6 +249,7 @@ impl BuilderMachine {
         }
         let fetch = &mut self.nodes[node].record_fetch;
         if !fetch.is_pending
+            && self.ledger.unrecorded_slot.is_none()
             && fetch.retry_time <= self.time.monotonic
             && fetch.gone_request != Some((first_slot, trusted_root))
         {
@@ -210,7 +278,9 @@ impl BuilderMachine {
             Response::Records(records) if !records.is_empty() => {
                 let mut slots = (first_slot..).zip(&records);
                 let result = slots.try_for_each(|(slot, it)| it.verify(slot, trusted_root));
-                result.map(|()| self.ledger.apply_records(&records)).map_err(|it| it.to_string())
+                result
+                    .map(|()| self.ledger.apply_records(&records, &self.signer))
+                    .map_err(|it| it.to_string())
             }
             _ => Err(UNEXPECTED_RESPONSE.into()),
         });

@@ -3,14 +3,18 @@
 //! Nodes get their copies at once if the measured rates allow that. Otherwise one node gets the
 //! payload, and the others confirm that it has spread by accepting its key. A node gets a copy of its
 //! own if the running upload is overdue, or if it has not confirmed in time.
+//!
+//! A node's acceptance proves nothing. If the chain provably lacks a payload, another node gets the next first.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use cassowary_types::{Root, Slot, Timestamp};
+use cassowary_types::{BeaconBlockHeader, Root, Slot, Timestamp, TreeHash};
 
 use super::reveals::{Reveal, RevealStage};
 use super::{BuilderMachine, Purpose, Request};
 use crate::builder::jobs::RevealBodies;
+use crate::builder::progress::BidRecord;
 use crate::builder::{RevealDecision, RevealMode};
 
 /// A smaller upload does not load an uplink, and its duration says little about one.
@@ -24,6 +28,8 @@ const MAX_UPLOADS_PER_NODE: usize = 2;
 /// The twelfth of a slot by which most nodes must have its payload.
 const DEADLINE_TWELFTHS: u32 = 6;
 const MAX_FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A header is attested about three slots after its parent's payload.
+const MAX_UNREVIEWED_UPLOADS: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum UploadStep {
@@ -43,6 +49,15 @@ pub(super) struct Uplink {
     upload_count: usize,
     /// The seconds per byte of the last large upload, and the monotonic time of its end.
     measurement: Option<(f64, Duration)>,
+}
+
+/// Selects the node that gets a large payload first.
+#[derive(Default)]
+pub(super) struct FirstUpload {
+    /// `None` selects the fastest one.
+    node: Option<usize>,
+    /// The slot and the record of each payload whose inclusion is not yet known, and the node it relied on.
+    unreviewed_uploads: VecDeque<(Slot, BidRecord, usize)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,6 +88,8 @@ pub(super) struct Upload {
     pub content_bytes: usize,
     /// By node.
     transfers: Vec<Transfer>,
+    /// When a body was first due.
+    start_time: Option<Timestamp>,
     /// When the first node accepted a body.
     first_accept_time: Option<Timestamp>,
     is_decided: bool,
@@ -85,6 +102,7 @@ impl Upload {
             bodies,
             content_bytes,
             transfers: vec![Transfer::default(); node_count],
+            start_time: None,
             first_accept_time: None,
             is_decided: false,
             last_error: None,
@@ -111,12 +129,37 @@ impl BuilderMachine {
         (self.time.monotonic <= time + lifetime).then_some(seconds_per_byte)
     }
 
+    fn estimate_longest_duration(&self, byte_count: usize) -> Option<Duration> {
+        let measurements = (0..self.nodes.len()).filter_map(|node| self.find_measurement(node));
+        Some(Duration::from_secs_f64(measurements.reduce(f64::max)? * byte_count as f64))
+    }
+
     /// A node without a measurement is taken to be as slow as the slowest, since they share an uplink.
     fn estimate_duration(&self, node: usize, byte_count: usize) -> Option<Duration> {
-        let find_slowest =
-            || (0..self.nodes.len()).filter_map(|it| self.find_measurement(it)).reduce(f64::max);
-        let seconds_per_byte = self.find_measurement(node).or_else(find_slowest)?;
-        Some(Duration::from_secs_f64(seconds_per_byte * byte_count as f64))
+        let duration =
+            self.find_measurement(node).map(|it| Duration::from_secs_f64(it * byte_count as f64));
+        duration.or_else(|| self.estimate_longest_duration(byte_count))
+    }
+
+    /// Selects another first node if the chain of the attested `header` has paid for a large payload and
+    /// lacks it.
+    pub(super) fn review_uploads(&mut self, header: &BeaconBlockHeader) {
+        let (root, mut caches) = (header.tree_hash_root(), self.nodes.iter().map(|it| &it.cache));
+        let Some(position) = caches.find_map(|it| it.find_position_before(root)) else { return };
+        let uploads = &mut self.first_upload.unreviewed_uploads;
+        while let Some((slot, record, node)) = uploads.pop_front_if(|it| it.0 < header.slot) {
+            if position.spent >= record.spent && position.item_count < record.end {
+                let next_node = (node + 1) % self.nodes.len();
+                tracing::warn!(
+                    slot,
+                    node = self.nodes[node].name,
+                    next_node = self.nodes[next_node].name,
+                    "the chain lacks a payload that was uploaded; the next node gets payloads first"
+                );
+                self.first_upload.node = Some(next_node);
+                uploads.clear();
+            }
+        }
     }
 
     /// Returns whether a running upload still has the uplink to itself.
@@ -141,17 +184,28 @@ impl BuilderMachine {
     fn may_upload(&mut self, node: usize, slot: Slot, upload: &Upload) -> bool {
         let (config, now, byte_count) = (self.get_config(), self.now, upload.get_body_bytes());
         let slot_duration = config.get_slot_duration();
-        let is_before_deadline = now < config.get_slot_time(slot, DEADLINE_TWELFTHS);
+        let deadline = config.get_slot_time(slot, DEADLINE_TWELFTHS);
         let duration = self.estimate_duration(node, byte_count);
         if self.nodes[node].uplink.upload_count >= MAX_UPLOADS_PER_NODE {
             return false;
         }
-        let is_fast = self.find_measurement(node).is_some()
-            && duration.is_some_and(|it| it * self.nodes.len() as u32 <= slot_duration / 4);
-        if byte_count < MIN_MEASURED_BYTES || is_fast {
+        let is_fast = |node| {
+            let duration =
+                self.find_measurement(node).and(self.estimate_duration(node, byte_count));
+            duration.is_some_and(|it| it * self.nodes.len() as u32 <= slot_duration / 4)
+        };
+        let first_node = self.first_upload.node;
+        if byte_count < MIN_MEASURED_BYTES
+            || first_node == Some(node)
+            || (is_fast(node) && first_node.is_none_or(is_fast))
+        {
             return true;
         }
-        if self.is_uplink_busy(upload) {
+        // The first node can get the block later than the others.
+        let awaits_first_node = first_node
+            .is_some_and(|it| upload.transfers[it].holding < Holding::Ciphertext)
+            && !self.outbox.is_due(upload.start_time.unwrap_or(now) + slot_duration / 12, now);
+        if awaits_first_node || self.is_uplink_busy(upload) {
             return false;
         }
         let accept_time =
@@ -164,11 +218,17 @@ impl BuilderMachine {
             Some(_) => reveal_time,
             None => reveal_time + slot_duration / 12,
         };
+        // A copy that can still be in time does not wait for a confirmation until it no longer is. It
+        // can compete with the relay of a local node, so the longest duration counts, until one miss.
+        let last_start_time = self
+            .estimate_longest_duration(byte_count)
+            .filter(|it| first_node.is_none() && now + *it <= deadline)
+            .map_or(Timestamp::MAX, |it| deadline.saturating_sub(it + slot_duration / 12));
+        let start_time = last_start_time.min(accept_time.max(reveal_time) + slot_duration / 12);
         let is_uploading = |it: &Transfer| matches!(it.pending_step, Some(UploadStep::Body { .. }));
         (!upload.transfers.iter().any(is_uploading)
             && duration.is_some_and(|it| now + 2 * it <= copy_deadline))
-            || ((is_before_deadline || !upload.is_revealed())
-                && self.outbox.is_due(accept_time.max(reveal_time) + slot_duration / 12, now))
+            || ((now < deadline || !upload.is_revealed()) && self.outbox.is_due(start_time, now))
     }
 
     pub(super) fn advance_upload(
@@ -193,6 +253,9 @@ impl BuilderMachine {
         let is_released = is_decided && plan.reveal_offset.is_some();
         let is_seal_due = self.outbox.is_due(seal_time, now)
             && (is_decided || plan.reveal_mode == RevealMode::Sealed);
+        if is_seal_due || is_released {
+            upload.start_time.get_or_insert(now);
+        }
         for node in reporters {
             let holding = &mut upload.transfers[*node].holding;
             *holding = Holding::Block.max(*holding);
@@ -202,6 +265,7 @@ impl BuilderMachine {
         nodes.sort_by_key(|node| {
             let duration = self.estimate_duration(*node, upload.get_body_bytes());
             (
+                self.first_upload.node != Some(*node),
                 upload.transfers[*node].failure_count,
                 duration,
                 self.find_measurement(*node).is_some(),
@@ -266,7 +330,7 @@ impl BuilderMachine {
             }
         }
         let reveal = self.slots.get_mut(&slot).and_then(|state| state.reveals.get_mut(&root));
-        let Some(Reveal { stage: RevealStage::Uploading { upload, .. }, .. }) = reveal else {
+        let Some(Reveal { bid, stage: RevealStage::Uploading { upload, .. }, .. }) = reveal else {
             return;
         };
         let (was_revealed, transfer) = (upload.is_revealed(), &mut upload.transfers[node]);
@@ -274,9 +338,18 @@ impl BuilderMachine {
         transfer.pending_step = None;
         match (step, result) {
             (UploadStep::FindBlock, Ok(())) => transfer.holding = Holding::Block,
-            (UploadStep::Body { is_ciphertext, .. }, Ok(())) => {
+            (UploadStep::Body { is_ciphertext, byte_count, .. }, Ok(())) => {
                 transfer.holding =
                     if is_ciphertext { Holding::Ciphertext } else { Holding::Payload };
+                let FirstUpload { node: first_node, unreviewed_uploads } = &mut self.first_upload;
+                if upload.first_accept_time.is_none()
+                    && byte_count >= MIN_MEASURED_BYTES
+                    && let Some(record) = self.ledger.progress.find_record(bid)
+                {
+                    unreviewed_uploads.push_back((slot, record, first_node.unwrap_or(node)));
+                    unreviewed_uploads
+                        .drain(..unreviewed_uploads.len().saturating_sub(MAX_UNREVIEWED_UPLOADS));
+                }
                 upload.first_accept_time.get_or_insert(self.now);
             }
             (UploadStep::Key, Ok(())) => transfer.holding = Holding::Payload,

@@ -41,5 +41,24 @@ impl Generator {
         self.repeat_fault(3, Self::add_partition);
         self.repeat_fault(2, |generator, it| generator.add_crash(it, &[Directory::Current]));
         self.repeat_fault(1, Self::add_pause);
+        self.add_restored_publisher(2);
+    }
+
+    fn add_restored_publisher(&mut self, index: usize) {
+        let options = PublisherOptions {
+            is_packed: false,
+            item_count: 8,
+            item_interval: Duration::from_secs(30),
+            max_spend: None,
+            max_save_duration: Duration::from_millis(20),
+        };
+        let [backup_time, backup_age, downtime] =
+            [60, 180, 600].map(|limit| Duration::from_secs(self.random.random_range(0..limit)));
+        let faults = [
+            (Duration::ZERO, PublisherFault::Create(options)),
+            (backup_time, PublisherFault::Backup),
+            (backup_time + backup_age, PublisherFault::Restore { downtime }),
+        ];
+        self.scenario.faults.extend(faults.map(|(time, it)| (time, Fault::Publisher(index, it))));
     }
 }

@@ -17,6 +17,9 @@ use crate::simulator::SLOT_DURATION;
 use crate::simulator::host::{Host, World};
 use crate::simulator::network::{Event, Input};
 
+/// How far ahead the lying node's false announcements are.
+const FALSE_LEAD_SLOTS: u64 = 1000;
+
 /// Knows each bid once it is signed, and accepts every submission without passing it on.
 #[derive(Default)]
 pub(super) struct Liar {
@@ -175,14 +178,20 @@ impl Publisher {
             block.body.signed_execution_payload_bid = bid;
             self.liar.invented_block = Some(block);
         }
+        if world.network.draw_percent(5) {
+            let slot = self.signer.config.get_slot_at(world.network.now) + FALSE_LEAD_SLOTS;
+            let (node, root, builder_index) = (HONEST_NODE_COUNT, Root::ZERO, 0);
+            events.push(MachineEvent::BlockAnnounced { node, slot, root, builder_index });
+        }
         for (node, announced_root) in process.announced_roots.iter_mut().enumerate() {
             let head = match self.hosts.get(node) {
                 None => self.liar.invented_block.as_ref().map(|it| (it.tree_hash_root(), it)),
                 Some(host) => hosts[*host].get_synced_node().and_then(|node| {
                     let update = node.get_snapshot()?.finality_update.clone();
-                    events.extend(
-                        update.map(|it| MachineEvent::Finalized(it.finalized_header.beacon)),
-                    );
+                    if let Some(update) = update {
+                        events.push(MachineEvent::Finalized(update.finalized_header.beacon));
+                        events.push(MachineEvent::Attested(update.attested_header.beacon));
+                    }
                     let known = world.checker.ledger.get_block(node.get_chain().get_head().root);
                     known.ok().map(|known| (known.root, &known.block.message))
                 }),

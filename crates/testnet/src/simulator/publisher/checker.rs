@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cassowary_light_client::PackedHeader;
 use cassowary_node::builder::machine::Request;
 use cassowary_node::builder::{Job, JobOutput, Progress};
+use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::{ENVELOPE_PREFIX_BYTES, PayloadStatus, Root, TreeHash};
 
 use super::Publisher;
@@ -29,6 +30,10 @@ impl PublicationChecker {
         output: &JobOutput,
         counters: &mut Counters,
     ) -> Result<()> {
+        ensure!(
+            !matches!(job, Job::SignBid { request, .. } if request.max_bytes != MAX_PAYLOAD_BYTES),
+            "Publishing: a publisher believes a false payload limit"
+        );
         match (job, output) {
             (_, JobOutput::Bid(bid, _)) => {
                 self.contents.entry(bid.message.tree_hash_root()).or_default();

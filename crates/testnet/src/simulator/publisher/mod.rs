@@ -9,19 +9,19 @@ mod checker;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use cassowary_node::builder::machine::{
     Action, BuilderMachine, Event as MachineEvent, InputStatus, PublishedInput, Request,
     StopReason, Time,
 };
 use cassowary_node::builder::{
-    BuilderKey, FixedPolicy, Job, JobOutput, Layout, MIN_PUBLISHER_BID_VALUE, PayloadSigner,
-    Progress, Spool,
+    BuilderKey, DirectoryState, FixedPolicy, Job, JobOutput, Layout, MIN_PUBLISHER_BID_VALUE,
+    PayloadSigner, Progress, Spool,
 };
 use cassowary_state::derive_builder_secret_key;
 use cassowary_storage::MemoryDisk;
-use cassowary_types::{Gwei, Root, Timestamp};
+use cassowary_types::{Gwei, Root, Rules, Timestamp};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -60,6 +60,12 @@ pub enum PublisherFault {
     },
     /// Is `Crash`, just after the publisher's next bid has left.
     CrashAfterBid {
+        downtime: Duration,
+    },
+    /// Copies the state directory.
+    Backup,
+    /// Is `Crash`, after which that copy replaces the state directory.
+    Restore {
         downtime: Duration,
     },
     Start,
@@ -109,7 +115,10 @@ pub struct Publisher {
     creation_time: Timestamp,
     hosts: Vec<HostIndex>,
     liar: Liar,
+    directory: DirectoryState,
     stored_progress: Progress,
+    backup: Option<Progress>,
+    is_restored: bool,
     process: Option<Process>,
     clock_offset_ms: i64,
     /// The downtime of a crash that follows the next bid.
@@ -150,6 +159,12 @@ impl Publisher {
             creation_time: network.now,
             hosts: hosts.sample(&mut network.random, HONEST_NODE_COUNT).copied().collect(),
             liar: Liar::default(),
+            directory: DirectoryState::new(
+                network.random.random(),
+                fixture.config.get_slot_at(network.now),
+            ),
+            backup: None,
+            is_restored: false,
             stored_progress: Progress::new(fixture.config.genesis_time, index as u64),
             process: None,
             clock_offset_ms: 0,
@@ -164,6 +179,13 @@ impl Publisher {
             PublisherFault::Create(_) | PublisherFault::Start => self.start_process(world)?,
             PublisherFault::Crash { downtime } => self.stop_process(downtime, &mut world.network),
             PublisherFault::CrashAfterBid { downtime } => self.pending_crash = Some(downtime),
+            PublisherFault::Backup => self.backup = Some(self.stored_progress.clone()),
+            PublisherFault::Restore { downtime } => {
+                self.stop_process(downtime, &mut world.network);
+                if let Some(backup) = self.backup.take() {
+                    (self.stored_progress, self.is_restored) = (backup, true);
+                }
+            }
             PublisherFault::Clock { offset_ms } => {
                 world.network.counters.add("slow_publisher_clocks", (offset_ms < 0).into());
                 self.clock_offset_ms = offset_ms;
@@ -189,7 +211,7 @@ impl Publisher {
             "publisher {} takes its own input for a changed one",
             self.index
         );
-        let input = PublishedInput { progress, random_number: network.random.random() };
+        let input = PublishedInput { progress, directory: self.directory.clone() };
         let names = (0..=HONEST_NODE_COUNT).map(|node| node.to_string()).collect();
         let (max_spend, reveal_offset) = (self.options.max_spend, SLOT_DURATION / 4);
         let policy = Arc::new(FixedPolicy { bid_value: BID_VALUE, max_spend, reveal_offset });
@@ -235,6 +257,7 @@ impl Publisher {
         let has_ended = status.item_count == self.items.len() as u64;
         let mut events = vec![MachineEvent::InputChanged(InputStatus { has_ended, ..status })];
         events.push(MachineEvent::Finalized(world.fixture.genesis.block.message.compute_header()));
+        events.push(MachineEvent::RulesProven(Rules::VERSION_1));
         self.collect_announcements(hosts, world, &mut events);
         self.run_machine(events, world)
     }
@@ -300,6 +323,12 @@ impl Publisher {
         for action in actions {
             let (max_delay, input) = match action {
                 Action::Send { id, node, request } => {
+                    let latest_slot = self.signer.config.get_slot_at(system.max(network.now)) + 1;
+                    ensure!(
+                        !matches!(request, Request::GetParents(slot) if slot > latest_slot),
+                        "Publishing: publisher {} follows a false clock",
+                        self.index
+                    );
                     (MAX_REQUEST_DELAY, PublisherInput::Request { id, node, request })
                 }
                 Action::Run { id, job } => (MAX_JOB_DURATION, PublisherInput::Job { id, job }),
@@ -313,10 +342,15 @@ impl Publisher {
         inputs.into_iter().for_each(|(delay, input)| self.schedule_input(delay, input, network));
         match outcome {
             None => return Ok(()),
-            // Only the lying node is reachable.
-            Some(Err(StopReason::Oversized { .. })) => self.stop_process(SLOT_DURATION, network),
             Some(result) => {
-                let name = result.map_or("exhausted_publishers", |()| "finished_publishers");
+                let name = match result {
+                    Ok(()) => "finished_publishers",
+                    Err(StopReason::MaxSpend { .. }) => "exhausted_publishers",
+                    Err(StopReason::UnrecordedPayload { .. }) if self.is_restored => {
+                        "refused_restores"
+                    }
+                    Err(reason) => bail!("Publishing: publisher {} stops: {reason}", self.index),
+                };
                 network.counters.increment(name);
                 (self.process, self.is_finished) = (None, true);
                 self.check_publication(result.is_ok(), world)?;

@@ -31,6 +31,12 @@ pub enum Server {
     Swallowing,
     /// It invents the block of each bid at once.
     Early,
+    /// It is `Swallowing`, and its uploads use the uplink, a little less than those of `Honest`.
+    SlowlySwallowing,
+    /// It claims this payload limit.
+    Shrinking(u64),
+    /// It refuses every request, and announces nothing.
+    Down,
 }
 
 pub struct Harness {
@@ -50,12 +56,12 @@ pub struct Harness {
     pub are_records_gone: bool,
     pub record_request_count: usize,
     pub refused_round_count: usize,
-    servers: Vec<Server>,
-    stored_progress: Progress,
+    pub servers: Vec<Server>,
+    pub stored_progress: Progress,
     running_save: Option<Progress>,
     events: Vec<(Timestamp, Event)>,
-    /// The request unless it is relayed, the slot, and the bytes that are left.
-    uploads: Vec<(Option<u64>, Slot, f64)>,
+    /// The request unless it is relayed, the slot unless it is swallowed, and the bytes that are left.
+    uploads: Vec<(Option<u64>, Option<Slot>, f64)>,
     /// When the network got the ciphertext of each slot.
     spread_times: BTreeMap<Slot, Timestamp>,
     invented_block: BeaconBlock,
@@ -106,7 +112,7 @@ impl Harness {
     /// Loses the running save.
     pub fn restart_process(&mut self) {
         let progress = self.stored_progress.clone();
-        let input = PublishedInput { progress, random_number: self.now.as_millis() as u64 };
+        let input = PublishedInput { progress, directory: DirectoryState::new(7, 1) };
         let (signer, policy) = (self.machine.signer.clone(), self.machine.policy.clone());
         let names = vec![String::new(); self.servers.len()];
         self.machine = BuilderMachine::new(signer, policy, names, Some(input));
@@ -114,6 +120,7 @@ impl Harness {
         let events = events.chain([
             Event::InputChanged(self.spool.get_status()),
             Event::Finalized(Default::default()),
+            Event::RulesProven(Rules::VERSION_1),
         ]);
         self.events = events.map(|event| (self.now, event)).collect();
     }
@@ -152,7 +159,9 @@ impl Harness {
     pub fn announce_block(&mut self, node: usize, block: &BeaconBlock) {
         let (slot, root, builder_index) =
             (block.slot, block.tree_hash_root(), block.get_bid().builder_index);
-        self.events.push((self.now, Event::BlockAnnounced { node, slot, root, builder_index }));
+        if self.servers[node] != Server::Down {
+            self.events.push((self.now, Event::BlockAnnounced { node, slot, root, builder_index }));
+        }
     }
 
     fn propose_block(&mut self, slot: Slot) {
@@ -172,6 +181,8 @@ impl Harness {
         let own_bid = SignedExecutionPayloadBid { message, ..Default::default() };
         let block = create_block(*self.bids.iter().find(is_valid).unwrap_or(&own_bid));
         (0..self.servers.len()).for_each(|node| self.announce_block(node, &block));
+        let parent_header = self.blocks[self.blocks.len() - 1].compute_header();
+        self.events.push((self.now + SLOT / 2, Event::Attested(parent_header)));
         self.blocks.push(block);
     }
 
@@ -183,11 +194,17 @@ impl Harness {
                 let event = Event::Response { id, result: Err("timeout".into()) };
                 self.events.push((self.now + UPLOAD_TIMEOUT, event));
             }
-            Server::Honest => self.uploads.push((Some(id), slot, body.len() as f64)),
-            Server::Local => self.uploads.push((None, slot, body.len() as f64)),
-            Server::Swallowing | Server::Early => {}
+            Server::Honest | Server::Shrinking(_) => {
+                self.uploads.push((Some(id), Some(slot), body.len() as f64))
+            }
+            Server::SlowlySwallowing => {
+                self.uploads.push((Some(id), None, body.len() as f64 * 0.9))
+            }
+            Server::Local => self.uploads.push((None, Some(slot), body.len() as f64)),
+            Server::Swallowing | Server::Early | Server::Down => {}
         }
-        (!matches!(server, Server::Hanging | Server::Honest)).then_some(Response::Accepted)
+        matches!(server, Server::Local | Server::Swallowing | Server::Early)
+            .then_some(Response::Accepted)
     }
 
     fn answer_request(&mut self, id: u64, node: usize, request: Request) {
@@ -198,6 +215,7 @@ impl Harness {
         };
         let summarize_block = |block| Response::Block(BlockSummary::new(block));
         let response = match request {
+            _ if server == Server::Down => None,
             Request::GetParents(slot)
                 if slot > self.machine.get_config().get_slot_at(self.now) + 1 =>
             {
@@ -205,7 +223,13 @@ impl Harness {
                 None
             }
             Request::GetParents(_) => {
-                Some(Response::Parents(vec![self.get_head_branch()], Some(self.terms)))
+                let terms = match server {
+                    Server::Shrinking(max_payload_bytes) => {
+                        BuilderTerms { max_payload_bytes, ..self.terms }
+                    }
+                    _ => self.terms,
+                };
+                Some(Response::Parents(vec![self.get_head_branch()], Some(terms)))
             }
             Request::GetBlock(BlockId::Root(root)) => find_block(root).map(summarize_block),
             Request::GetBlock(_) => self.blocks.last().map(summarize_block),
@@ -249,7 +273,9 @@ impl Harness {
         let share = self.uplink_bytes_per_second * STEP.as_secs_f64() / self.uploads.len() as f64;
         self.uploads.iter_mut().for_each(|upload| upload.2 -= share);
         for (id, slot, _) in self.uploads.extract_if(.., |upload| upload.2 <= 0.0) {
-            self.spread_times.entry(slot).or_insert(self.now);
+            if let Some(slot) = slot {
+                self.spread_times.entry(slot).or_insert(self.now);
+            }
             let create_event =
                 |id| (self.now, Event::Response { id, result: Ok(Response::Accepted) });
             self.events.extend(id.map(create_event));

@@ -178,6 +178,7 @@ fn bids_need_a_registration_and_stay_within_the_balance() {
 fn proven_payload_limit_caps_that_of_a_node() {
     let mut harness = Harness::new(&[Honest], Layout::Packed { stream_id: 0 }, None);
     let parameters = Parameters { max_payload_bytes: 2100, ..Parameters::default() };
+    harness.run_until(0.1);
     harness.machine.rules = Some(Rules::create_genesis(parameters));
     harness.push_items(9, 1000);
     harness.run_until(1.0);
@@ -213,5 +214,90 @@ fn records_are_requested_again_unless_they_are_gone() {
             "{}",
             harness.record_request_count
         );
+    }
+}
+
+#[test]
+fn publisher_bids_only_under_proven_rules() {
+    let mut harness = start_publisher(&[Honest], 1, 10);
+    harness.run_until(0.1);
+    harness.machine.rules = None;
+    harness.run_until(2.0);
+    assert!(harness.bids.is_empty());
+}
+
+#[test]
+fn false_payload_limit_shrinks_no_payload() {
+    let mut harness =
+        Harness::new(&[Shrinking(1100), Honest], Layout::Packed { stream_id: 0 }, None);
+    harness.push_items(9, 1000);
+    harness.run_until(4.0);
+    assert_eq!(harness.list_won_slots()[0], [1]);
+}
+
+#[test]
+fn false_payload_limit_does_not_stop_a_publisher_whose_honest_node_is_down() {
+    let mut harness = start_publisher(&[Shrinking(1), Down], 1, 10);
+    harness.run_until(2.5);
+    assert_eq!(harness.machine.get_outcome(), None);
+}
+
+#[test]
+fn false_time_is_not_followed_while_the_honest_node_restarts() {
+    let mut harness = Harness::new(&[Swallowing, Honest], Layout::Single, None);
+    harness.run_until(0.1);
+    harness.announce_block(0, &cassowary_types::BeaconBlock { slot: 1000, ..Default::default() });
+    harness.servers[1] = Down;
+    harness.run_until(2.0);
+    harness.servers[1] = Honest;
+    harness.push_items(1, 10);
+    harness.run_until(4.0);
+    assert_eq!((harness.refused_round_count, &harness.list_won_slots()[1][..]), (0, &[3][..]));
+}
+
+#[test]
+fn quick_acceptance_does_not_make_the_copy_of_an_honest_node_late() {
+    let mut harness = start_publisher(&[Swallowing, Honest], 3, 4 << 20);
+    harness.uplink_bytes_per_second = 1e6;
+    harness.run_until(4.0);
+    assert_eq!(harness.list_won_slots(), [[1, 2, 3], [1, 2, 3]]);
+}
+
+/// The uplink carries only one copy in time.
+#[test]
+fn node_whose_payload_the_chain_lacks_gets_the_next_ones_last() {
+    let mut harness = start_publisher(&[SlowlySwallowing, Honest], 6, 4 << 20);
+    harness.uplink_bytes_per_second = 1e6;
+    harness.run_until(12.0);
+    let [won_slots, timely_slots] = harness.list_won_slots();
+    assert!(won_slots.len() <= 9 && timely_slots.len() == 6, "{won_slots:?} {timely_slots:?}");
+}
+
+#[test]
+fn restored_progress_gets_no_bid_on_a_branch_with_its_lost_payloads() {
+    let mut harness = start_publisher(&[Honest], 10, 10);
+    harness.run_until(2.5);
+    let backup = harness.stored_progress.clone();
+    harness.run_until(5.6);
+    harness.stored_progress = backup;
+    harness.restart_process();
+    harness.run_until(9.0);
+    assert_eq!(harness.list_won_slots()[0], [1, 2, 3, 4, 5]);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// F107: each would count the payload of the one winning bid.
+    #[test]
+    fn equal_nonces_count_an_equal_payload_twice() {
+        let [first, second] = [(); 2].map(|()| {
+            let mut harness = start_publisher(&[Honest], 1, 10);
+            harness.run_until(2.9);
+            harness.finalize_head();
+            assert_eq!(harness.machine.get_progress().finalized_count, 1);
+            harness.blocks
+        });
+        assert_eq!(first, second);
     }
 }

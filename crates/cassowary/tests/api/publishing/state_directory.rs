@@ -1,0 +1,85 @@
+//! No state of a publisher's directory makes it repeat a message.
+
+use std::path::Path;
+
+use super::*;
+
+fn copy_directory(source: &Path, target: &Path) {
+    _ = std::fs::remove_dir_all(target);
+    std::fs::create_dir(target).unwrap();
+    for entry in source.read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+}
+
+impl TestNetwork {
+    /// Requires exit code 1 with `expected_message`, and no further payload.
+    async fn expect_refusal(&mut self, lines: &[&str], expected_message: &str) {
+        let (mut builder, count) =
+            (self.spawn_builder(&[self.get_url()], lines), self.included.len());
+        self.run_until(|it| builder.try_wait().unwrap().is_some() || it.included.len() > count)
+            .await;
+        assert_eq!(self.included.len(), count, "{:?}", self.included);
+        assert_eq!(builder.wait().await.unwrap().code(), Some(1));
+        assert!(self.read_log().contains(expected_message), "{}", self.read_log());
+    }
+
+    async fn kill_builder_after(&mut self, lines: &[&str], included_count: usize) {
+        let mut builder = self.spawn_builder(&[self.get_url()], lines);
+        self.run_until(|network| network.included.len() == included_count).await;
+        builder.kill().await.unwrap();
+    }
+}
+
+/// A process that is killed at its exit leaves the same files as one that has exited.
+#[tokio::test]
+async fn completed_input_is_refused_and_others_with_its_first_message_are_published() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c"]);
+    let (urls, mut expected) = ([network.get_url()], Vec::new());
+    for other_lines in [&lines[..], &["a", "b"], &["a", "b", "x"]] {
+        expected.extend(other_lines);
+        let builder = network.spawn_builder(&urls, other_lines);
+        network.expect_success(builder, &expected).await;
+        network.expect_refusal(&lines, "records an equal input").await;
+    }
+    let builder = network.create_command(&urls, &lines).arg("--state-dir=other").spawn().unwrap();
+    network.expect_success(builder, &[&expected[..], &lines].concat()).await;
+}
+
+#[tokio::test]
+async fn restored_directory_is_refused_and_the_newest_one_continues() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "a", "b", "c", "d", "e"]);
+    let [directory, backup, newest] =
+        ["key.json.state", "backup", "newest"].map(|it| network.get_path(it));
+    network.kill_builder_after(&lines, 1).await;
+    copy_directory(&directory, &backup);
+    network.kill_builder_after(&lines, 4).await;
+    copy_directory(&directory, &newest);
+    // The lost payloads are unfinalized in the first run, and finalized in the second.
+    for _ in 0..2 {
+        copy_directory(&backup, &directory);
+        network.expect_refusal(&lines, "an older backup").await;
+    }
+    copy_directory(&newest, &directory);
+    let builder = network.spawn_builder(&[network.get_url()], &lines);
+    network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn backup_from_before_an_input_is_refused_until_its_nonce_is_removed() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let [directory, backup] = ["key.json.state", "backup"].map(|it| network.get_path(it));
+    // The first input stays unfinished, and its payload is no sign of a backup.
+    network.kill_builder_after(&["a", "b"], 1).await;
+    copy_directory(&directory, &backup);
+    let builder = network.spawn_builder(&[network.get_url()], &["x"]);
+    network.expect_success(builder, &["a", "x"]).await;
+    copy_directory(&backup, &directory);
+    network.expect_refusal(&["x"], "an older backup").await;
+
+    let log = network.read_log();
+    let nonce_path = log.split(' ').find(|word| word.contains("/nonce-")).unwrap();
+    std::fs::remove_file(network.get_path(nonce_path)).unwrap();
+    let builder = network.spawn_builder(&[network.get_url()], &["a", "b"]);
+    network.expect_success(builder, &["a", "x", "b"]).await;
+}
