@@ -4,14 +4,14 @@
 
 **Cause.** A matching marker of any age lifted the fence.
 
-**Fix.** It [expires](../evidence-age.md#when-a-marker-expires) after four slots, unless other validators confirm it. The node is then fenced as after a reboot.
+**Fix.** It [expires](../evidence-age.md#when-a-marker-expires) after four slots, unless other validators confirm it. The node is then fenced as after a reboot. A separate signer knows no weights, so a recent block in its nodes' heads confirms its marker.
 
 **Cost.** A node that returns without a third of the stake beside it waits four more slots and is fenced. So is a network that returns from an outage with under two thirds, which then needs `keys accept-copy`.
 
 **What stays open.** A quorum or a running majority can lack the copy's last justification, as in [K1](K1-restored-majority.md). A node with two thirds of the stake is its own quorum, and has to resume after a power loss.
 `touch` closes both: `original_whose_copy_has_run_elsewhere_equals_a_long_stop`.
 
-**Tests.** `cut_off_originals_with_a_majority_are_silent_until_they_have_the_chain_of_their_copies`, `long_stop_in_a_stall_sets_no_fence_beside_running_validators`.
+**Tests.** `cut_off_originals_with_a_majority_are_silent_until_they_have_the_chain_of_their_copies`, `long_stop_in_a_stall_sets_no_fence_beside_running_validators`, `a_long_stop_sets_a_fence_unless_other_validators_have_extended_the_chain`.
 
 ## Until release 0.5.3
 

@@ -31,6 +31,10 @@ pub struct ChainStatus {
     /// a pause of the process, a request can run before that thread has noticed the pause.
     pub expiry_time: Timestamp,
     pub stored_finalized: Option<Checkpoint>,
+    /// Whether `stored_finalized` is known to be no lower than any finality that the node has reported.
+    pub may_name_finality: bool,
+    /// See `Node::get_voted_epoch`.
+    pub voted_epoch: Option<Epoch>,
     /// `Waiting` exactly if `snapshot` is `None`.
     pub readiness: Readiness,
     pub sync_progress: SyncProgress,

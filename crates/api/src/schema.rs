@@ -43,7 +43,8 @@ pub struct Status {
     pub head: Option<Head>,
     pub justified: Option<Checkpoint>,
     pub finalized: Option<Checkpoint>,
-    /// The highest finalized checkpoint on the node's disk, also before it has caught up.
+    /// The highest finalized checkpoint on the node's disk, also before it has caught up, unless it can be lower than
+    /// one that the node has reported.
     pub stored_finalized: Option<Checkpoint>,
     pub history: HistoryStatus,
     #[serde(default)]

@@ -80,7 +80,7 @@ impl StatusReader {
             head: snapshot.map(|snapshot| snapshot.head),
             justified: snapshot.map(|snapshot| snapshot.justified),
             finalized: snapshot.map(|snapshot| snapshot.finalized.checkpoint),
-            stored_finalized: chain.stored_finalized,
+            stored_finalized: chain.stored_finalized.filter(|_| chain.may_name_finality),
             history: self.read_history_status(find_share_end_slot(&chain, snapshot, signing)),
             validators: signing.into(),
             signature_scheme: self.config.signature_scheme,

@@ -64,6 +64,8 @@ static SERVER: LazyLock<(Runtime, reqwest::Client, String)> = LazyLock::new(|| {
         expiry_time: std::time::Duration::MAX,
         signing_expiry_time: std::time::Duration::MAX,
         stored_finalized: None,
+        may_name_finality: true,
+        voted_epoch: None,
         signing: Default::default(),
         key_list: Default::default(),
         sync_progress: Default::default(),

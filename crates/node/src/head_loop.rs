@@ -274,6 +274,7 @@ impl Driver for HeadChannels {
         let snapshot = node.get_snapshot();
         let is_synced = snapshot.is_some();
         let stored_finalized = Some(node.get_chain().get_finalized());
+        let (may_name_finality, voted_epoch) = (node.may_name_finality(), node.get_voted_epoch());
         let published = self.chain_status.load_full();
         let expiry_time = self.step_time + node.get_snapshot_lifetime();
         let readiness = node.get_readiness();
@@ -282,6 +283,8 @@ impl Driver for HeadChannels {
         let head_slot = node.get_chain().get_head().slot;
         let sync_progress = published.sync_progress.with_head_slot(head_slot, self.step_time);
         let is_published = published.stored_finalized == stored_finalized
+            && (published.may_name_finality, published.voted_epoch)
+                == (may_name_finality, voted_epoch)
             && published.sync_progress == sync_progress
             && published.readiness == readiness
             && published.signing == signing
@@ -295,6 +298,8 @@ impl Driver for HeadChannels {
                 snapshot,
                 expiry_time,
                 stored_finalized,
+                may_name_finality,
+                voted_epoch,
                 readiness,
                 sync_progress,
                 signing,

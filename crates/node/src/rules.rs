@@ -7,17 +7,14 @@ use arc_swap::ArcSwap;
 use cassowary_api::ChainStatus;
 use cassowary_protocol::check_finalized_rules;
 use cassowary_storage::ChainStore;
-use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Checkpoint, Epoch, SCHEDULE_FILE, Schedule, get_epoch, read_system_time};
+use cassowary_types::{Checkpoint, Epoch, SCHEDULE_FILE, Schedule};
 use serde::{Deserialize, Serialize};
 
 use crate::state_file::{read_state_file, write_state_file};
-use crate::{Clock, NodeError, NodeOptions, write_file_atomically};
+use crate::{NodeError, NodeOptions, write_file_atomically};
 
 const TRUST_FILE: &str = "trust.json";
 const TRUST_FORMAT_VERSION: u32 = 1;
-/// With younger finality, the finalized checkpoint itself shows when the node was current.
-const MAX_UNRECORDED_EPOCHS: Epoch = 4;
 
 /// Refuses a schedule that changes anything at or before `floor`, unless the finalized block of `store` confirms it.
 /// Returns the first epoch in which it differs from the record in the keys directory.
@@ -70,22 +67,18 @@ pub(crate) fn read_trusted_epoch(options: &NodeOptions, epoch: Epoch) -> Epoch {
     record.ok().flatten().map_or(0, |record| record.last_current_epoch)
 }
 
-/// Records each epoch in which the node is current although finality stalls. Runs until it is dropped.
+/// Records each new `ChainStatus::voted_epoch`. Runs until it is dropped.
 pub(crate) async fn record_trust(
     options: &NodeOptions,
     chain_status: Arc<ArcSwap<ChainStatus>>,
-    clock: Clock,
 ) -> std::convert::Infallible {
-    let NodeOptions { config, data_directory, .. } = options;
+    let mut recorded_epoch = None;
     loop {
-        tokio::time::sleep(config.get_slot_duration() * SLOTS_PER_EPOCH as u32).await;
-        let (status, epoch) = (chain_status.load_full(), get_epoch(config.get_slot_at(clock())));
-        let snapshot = status.snapshot.as_ref().filter(|_| read_system_time() < status.expiry_time);
-        if snapshot.is_some_and(|it| {
-            it.head_state.get_rules().has_ledger()
-                && it.finalized.checkpoint.epoch + MAX_UNRECORDED_EPOCHS < epoch
-        }) {
-            let path = data_directory.join(TRUST_FILE);
+        tokio::time::sleep(options.config.get_slot_duration()).await;
+        let voted_epoch = chain_status.load().voted_epoch;
+        if let Some(epoch) = voted_epoch.filter(|_| voted_epoch > recorded_epoch) {
+            recorded_epoch = voted_epoch;
+            let path = options.data_directory.join(TRUST_FILE);
             _ = tokio::task::spawn_blocking(move || write_trust_record(path, epoch)).await;
         }
     }

@@ -252,7 +252,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
 
     let read_epoch = || get_epoch(config.get_slot_at((environment.clock)()));
     _ = channel.commands.send(NetworkCommand::SetEpoch(read_epoch())).await;
-    let trust_recorder = record_trust(&options, chain_status.clone(), environment.clock.clone());
+    let trust_recorder = record_trust(&options, chain_status.clone());
     let follow_chain = async {
         let join = Join {
             options: &options,

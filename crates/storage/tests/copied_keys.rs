@@ -6,7 +6,9 @@ use std::process::Command;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use cassowary_storage::{KeyStore, ValidatorKey, create_marker_directory};
+use cassowary_storage::{
+    KeyStore, LastCurrent, ReportFence, ValidatorKey, create_marker_directory, write_consent,
+};
 use cassowary_types::{NETWORK_FORMAT_VERSION, NetworkConfig, Root, SecretKey, SignatureScheme};
 
 /// Until its `exec`, a child process holds the directory locks of every other test.
@@ -92,4 +94,25 @@ fn a_record_counts_as_a_copy_after_a_restore_by_any_file_tool_and_only_then() {
 fn return_to_the_original_directory_after_the_use_of_a_copy_is_detected_in_the_same_boot() {
     let scripts = ("mv keys backup; cp -a backup keys", "rm -r keys; mv backup keys");
     assert!(detect_copy_after(scripts.0, scripts.1, false));
+}
+
+#[test]
+fn running_node_reads_the_consent_and_keeps_its_marker_after_their_directory_was_deleted() {
+    let _guard = CHILD_PROCESS_LOCK.lock().unwrap();
+    let (config, directory) = (create_config(), tempfile::tempdir().unwrap());
+    let path = directory.path().canonicalize().unwrap();
+    let create_markers = || create_marker_directory(&path, config.genesis_block_root).unwrap();
+    let mut store = KeyStore::open_directory(&path, &config).unwrap();
+    store.node.commit_fence(ReportFence::default()).unwrap();
+
+    std::fs::remove_dir_all(create_markers()).unwrap();
+    write_consent(&create_markers()).unwrap();
+    assert_eq!([(); 2].map(|()| store.node.take_consent()), [true, false]);
+
+    std::fs::remove_dir_all(create_markers()).unwrap();
+    store.node.set_last_current(LastCurrent::default()).unwrap();
+    drop(store);
+    let is_current = KeyStore::open_directory(&path, &config).unwrap().node.is_current();
+    std::fs::remove_dir_all(create_markers()).unwrap();
+    assert!(is_current);
 }

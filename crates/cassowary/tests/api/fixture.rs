@@ -180,6 +180,8 @@ impl TestNode {
             expiry_time: Timestamp::MAX,
             signing_expiry_time: Timestamp::MAX,
             stored_finalized,
+            may_name_finality: self.is_synced,
+            voted_epoch: None,
             signing: Default::default(),
             key_list: Default::default(),
             sync_progress: Default::default(),

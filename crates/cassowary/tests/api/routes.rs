@@ -93,10 +93,10 @@ async fn node_that_has_not_caught_up_serves_history_but_no_head() {
     let (mut node, mut builder, blocks) = start_finalized_node(false).await;
     let finalized = node.chain.get_finalized();
     let status = &node.get_json("/cassowary/v1/status").await["data"];
-    for field in ["head", "finalized", "view_slot", "view_digest"] {
+    for field in ["head", "finalized", "stored_finalized", "view_slot", "view_digest"] {
         assert_eq!(status.get(field), Some(&json!(null)), "{field}");
     }
-    assert_eq!(status["stored_finalized"], json!(finalized));
+    assert_eq!(status["readiness"]["state"], "catching_up");
     assert_eq!(status["history"]["verified_ranges"], json!([["0", "95"]]));
     assert_eq!(status["signatures_forgeable"], true);
     let spec = &node.get_json("/eth/v1/config/spec").await["data"];

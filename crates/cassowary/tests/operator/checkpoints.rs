@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use cassowary_api::CHECKSUM_HEADER;
 use cassowary_api::schema::{NodeState, Status};
+use cassowary_api::{BlockId, CHECKSUM_HEADER};
 use cassowary_types::hash::hash_parts;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -41,7 +41,7 @@ async fn start_source(body: Vec<u8>, busy_count: usize) -> (String, Arc<AtomicUs
 }
 
 fn has_finalized_anchor(status: &Status) -> bool {
-    status.stored_finalized.is_some_and(|checkpoint| checkpoint.epoch > 0)
+    status.history.anchor_slot > Some(0)
 }
 
 #[tokio::test]
@@ -131,10 +131,11 @@ async fn file_of_the_first_join_does_not_refuse_a_later_checkpoint() {
     let (mut holder, _) = export_checkpoint(&workspace).await;
     let file_option = format!("--checkpoint-file {EXPORT_FILE}");
     let mut joiner = workspace.start_node("joiner", &file_option).await;
-    let first = joiner.wait_for_status(has_finalized_anchor).await.stored_finalized;
+    let first_slot = joiner.wait_for_status(has_finalized_anchor).await.history.anchor_slot;
     joiner.process.kill().await.unwrap();
 
-    let later = holder.wait_for_status(|status| status.finalized > first).await.finalized;
+    let later =
+        holder.wait_for_status(|status| status.history.anchor_slot > first_slot).await.finalized;
     let options =
         format!("{file_option} --checkpoint {} --peer {}", later.unwrap(), holder.address);
     let mut joiner = workspace.start_node("joiner", &options).await;
@@ -187,7 +188,9 @@ async fn file_with_a_damaged_epoch_is_refused_and_an_intact_one_then_joins() {
     let mut joiner =
         workspace.start_node("joiner", &format!("--checkpoint-file {EXPORT_FILE}")).await;
     let status = joiner.wait_for_status(has_finalized_anchor).await;
-    assert_eq!(status.stored_finalized.unwrap().to_string(), checkpoint.trim());
+    let anchor_id = BlockId::Slot(status.history.anchor_slot.unwrap());
+    let root = joiner.client.get_header(anchor_id).await.unwrap().root;
+    assert!(checkpoint.starts_with(&root.to_string()), "{checkpoint}");
 }
 
 #[tokio::test]

@@ -149,12 +149,12 @@ fn keys_that_are_installed_after_genesis_have_no_signing_record() {
             || KeyStore::open_directory(&path.join("installed/node"), &config).unwrap();
         let store = open_store();
         assert_eq!(store.validators.has_record_of_all_keys(), has_record);
-        assert!(!store.node.take_consent().unwrap());
+        assert!(!store.node.take_consent());
         // The command also works beside a running node, and changes no file of the directory.
         let options = "--network net/network.toml --keys-dir installed/node";
         run_command(path, &format!("keys accept-copy {options}")).unwrap();
         drop(store);
-        assert_eq!([(); 2].map(|()| open_store().node.take_consent().unwrap()), [true, false]);
+        assert_eq!([(); 2].map(|()| open_store().node.take_consent()), [true, false]);
         assert_eq!(open_store().validators.has_record_of_all_keys(), has_record);
     }
 }

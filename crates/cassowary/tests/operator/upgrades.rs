@@ -74,13 +74,18 @@ async fn node_crosses_an_upgrade_and_then_refuses_another_schedule() {
 
 #[tokio::test]
 async fn old_genesis_needs_consent_once_although_finality_stalls() {
-    // The node has half of the stake, and a trust period of 11 epochs.
-    let workspace = create_workspace(30, "--nodes 2 --parameter withdrawal_delay_epochs=8").await;
+    // The node keeps 36 of the 64 validators, and has a trust period of 11 epochs.
+    let workspace = create_workspace(30, "--nodes 1 --parameter withdrawal_delay_epochs=8").await;
+    let path = workspace.get_path("net/keys/node-0/validator_keys.json");
+    let mut keys: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    keys["validators"].as_array_mut().unwrap().truncate(36);
+    std::fs::write(path, keys.to_string()).unwrap();
     let log = workspace.run_to_failure(NODE).await;
     assert!(log.contains("ended with epoch 11") && log.contains("--checkpoint"), "{log}");
 
     let consent = "keys accept-copy --network net/network.toml --keys-dir net/keys/node-0";
-    for options in ["--waive-evidence --accept-old-checkpoint", "--waive-evidence"] {
+    for options in ["--accept-old-checkpoint", ""] {
         workspace.run_to_success(consent).await;
         let mut node = workspace.start_node("node-0", options).await;
         let first_slot = node.wait_for_status(|it| it.head.is_some()).await.clock_slot;

@@ -112,7 +112,7 @@ impl ReadinessMachine {
         } else {
             phase.majority = None;
         }
-        let is_accepted = is_new_slot && self.record.take_consent()?;
+        let is_accepted = is_new_slot && self.record.take_consent();
         if is_accepted {
             tracing::warn!("the operator has accepted the keys directory, which lifts its fence");
             self.record.lift_fence()?;

@@ -31,7 +31,7 @@ pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
 pub(crate) use self::majority::RecentMajority;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-pub(crate) use self::restart::Clocks;
+pub(crate) use self::restart::{Clocks, is_chain_running};
 use self::wait::{Wait, WaitInputs};
 use crate::chain::Chain;
 use crate::duties::{FenceEvidence, SigningPermit};

@@ -5,7 +5,9 @@ use std::time::Duration;
 use cassowary_storage::LastCurrent;
 use cassowary_types::{Head, NetworkConfig, Root, Slot, Timestamp, get_start_slot};
 
-use super::limits::{MAX_UNSYNCED_SLOTS, get_max_call_gap, get_recent_slot_count};
+use super::limits::{
+    MAX_BLOCK_GAP_SLOTS, MAX_UNSYNCED_SLOTS, get_max_call_gap, get_recent_slot_count,
+};
 use crate::chain::Chain;
 
 /// Both clocks at one instant.
@@ -79,6 +81,11 @@ impl Clocks {
 
 pub fn has_last_head(chain: &Chain, last: LastCurrent) -> bool {
     chain.get_head().slot > last.slot || chain.is_connected(last.head_root)
+}
+
+/// Returns whether a head of `head_slot` shows that other validators have built blocks from `last` until `start_slot`.
+pub fn is_chain_running(last: LastCurrent, head_slot: Slot, start_slot: Slot) -> bool {
+    head_slot > last.slot && head_slot + MAX_BLOCK_GAP_SLOTS >= start_slot
 }
 
 /// Returns the `LastCurrent::base_root` of the head.

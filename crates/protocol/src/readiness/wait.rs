@@ -7,7 +7,7 @@ use super::challenge::{Challenge, ChallengeRelay};
 use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::fence::{get_head_justified_epoch, get_max_finalized_epoch, predict_finalized_epoch};
 use super::limits::*;
-use super::restart::{Clocks, has_last_head, is_data_old};
+use super::restart::{Clocks, has_last_head, is_chain_running, is_data_old};
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
 use crate::sync::Sync;
@@ -149,13 +149,10 @@ impl Wait {
     fn confirms_marker(&self, chain: &Chain, keys: &SlashingProtection) -> bool {
         let stake = self.get_stake();
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
-        let is_chain_running = self.last_current.is_some_and(|last| {
-            let head_slot = chain.get_head().slot;
-            head_slot > last.slot && head_slot + MAX_BLOCK_GAP_SLOTS >= self.start_slot
-        });
+        let is_running = |last| is_chain_running(last, chain.get_head().slot, self.start_slot);
         foreign.total == 0
             || (foreign.seen > (stake.total / 3).min(foreign.total / 2)
-                && (is_chain_running || stake.is_quorum()))
+                && (self.last_current.is_some_and(is_running) || stake.is_quorum()))
     }
 
     /// Returns whether a node with a majority's signatures still waits for those that confirm its expired marker.

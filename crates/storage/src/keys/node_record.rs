@@ -8,7 +8,7 @@ use cassowary_types::{Checkpoint, Epoch, Root, Slot};
 use super::machine::{BootClock, CONSENT_FILE, Machine};
 use super::marker::LastCurrent;
 use super::record_store::{RecordStore, RecordTrust};
-use crate::{Disk, DiskFile, DiskJob, StorageError};
+use crate::{Disk, DiskJob, StorageError};
 
 /// What the chain must reach before the node reports it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
@@ -33,7 +33,7 @@ pub struct NodeRecord {
     /// The first write that has the record's floor.
     floor_write_number: u64,
     boot_clock: Arc<dyn BootClock>,
-    consent_file: Option<Arc<dyn DiskFile>>,
+    marker_directory: Option<Arc<dyn Disk>>,
 }
 
 impl NodeRecord {
@@ -44,13 +44,12 @@ impl NodeRecord {
     ) -> Result<Self, StorageError> {
         let (store, _) =
             RecordStore::<ReportRecord>::open(disk, "node_record", genesis_block_root, machine)?;
-        let consent_file = machine.marker_directory.as_ref().map(|it| it.open_file(CONSENT_FILE));
         Ok(Self {
             durable_floor: store.record.finality_floor,
             floor_write_number: 0,
             store,
             boot_clock: machine.boot_clock.clone(),
-            consent_file: consent_file.transpose()?,
+            marker_directory: machine.marker_directory.clone(),
         })
     }
 
@@ -114,14 +113,19 @@ impl NodeRecord {
         self.apply_job_results()
     }
 
-    /// Returns whether the operator has run `keys accept-copy` since the last call in this boot.
-    pub fn take_consent(&self) -> Result<bool, StorageError> {
-        let Some(file) = &self.consent_file else { return Ok(false) };
-        let has_consent = file.get_length()? > 0;
-        if has_consent {
-            file.set_length(0)?;
-        }
-        Ok(has_consent)
+    /// Returns whether the operator has run `keys accept-copy` since the last call in this boot. After a failed
+    /// read, the consent stays for the next call.
+    pub fn take_consent(&self) -> bool {
+        let Some(directory) = &self.marker_directory else { return false };
+        let take_file = || -> std::io::Result<bool> {
+            let Some(file) = directory.open_existing_file(CONSENT_FILE)? else { return Ok(false) };
+            // Release 0.6.0 leaves an empty file.
+            let has_consent = file.get_length()? > 0;
+            directory.remove_file(CONSENT_FILE).map(|()| has_consent)
+        };
+        take_file()
+            .inspect_err(|error| tracing::warn!(%error, "cannot read the consent"))
+            .unwrap_or(false)
     }
 
     /// Returns the time since the machine's boot.

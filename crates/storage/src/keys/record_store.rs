@@ -81,7 +81,7 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
             Some(copy) => (decode_record(name, &copy.encoding)?, copy.table),
             None => Default::default(),
         };
-        let store = Self {
+        let mut store = Self {
             record,
             table: Arc::new(table),
             is_dirty: false,
@@ -109,7 +109,7 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
     }
 
     /// Does nothing unless the record is current.
-    pub fn write_marker(&self) -> Result<(), StorageError> {
+    pub fn write_marker(&mut self) -> Result<(), StorageError> {
         if self.trust == RecordTrust::Current {
             self.marker_file.write_marker(Some(Marker {
                 record_id: self.record_id,

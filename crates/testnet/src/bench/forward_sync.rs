@@ -4,7 +4,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use cassowary_api::BlockId;
 use cassowary_api::client::ApiClient;
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Checkpoint, Epoch, get_start_slot};
 use serde::Serialize;
 
@@ -44,10 +46,13 @@ async fn record_finality(
         ensure!(process.poll_exit().is_none(), "the node exited at epoch {epoch}");
         ensure!(time.elapsed() < STALL_TIMEOUT, "the node stalled at epoch {epoch}");
         tokio::time::sleep(POLL_INTERVAL).await;
-        let finalized = client.get_status().await.ok().and_then(|status| status.stored_finalized);
-        if let Some(finalized) = finalized.filter(|finalized| finalized.epoch > epoch) {
-            ensure!(checkpoints.contains(&finalized), "{finalized} is not on the generated chain");
-            samples.push((finalized.epoch, Instant::now()));
+        // A node that is catching up names no finality, but the anchor of its history follows that.
+        let slot = client.get_status().await.ok().and_then(|status| status.history.anchor_slot);
+        if let Some(slot) = slot.filter(|slot| *slot > get_start_slot(epoch)) {
+            samples.push((slot.div_ceil(SLOTS_PER_EPOCH), Instant::now()));
+            let root = client.get_header(BlockId::Slot(slot)).await?.root;
+            let is_generated = checkpoints.iter().any(|checkpoint| checkpoint.root == root);
+            ensure!(is_generated, "the checkpoint {root} is not on the generated chain");
         }
     }
     Ok(samples)

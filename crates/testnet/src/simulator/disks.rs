@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use cassowary_network::peers::StoredPeer;
 use cassowary_storage::{Disk, Machine, ManualBootClock, MemoryDisk};
+use cassowary_types::Epoch;
 
 use super::scenario::DiskKind;
 
@@ -13,6 +14,8 @@ pub struct Disks {
     pub history: Arc<MemoryDisk>,
     /// The data directory's file of known peers.
     pub peers: Vec<StoredPeer>,
+    /// The data directory's `trust.json`.
+    pub trusted_epoch: Epoch,
     pub keys: Arc<MemoryDisk>,
     /// Selects the keys directory's node key, which `KeyStore` would draw from the system.
     pub identity: u64,
@@ -36,6 +39,7 @@ impl Disks {
             chain,
             history,
             peers: self.peers.clone(),
+            trusted_epoch: self.trusted_epoch,
             keys,
             identity: self.identity,
             boot_clock: self.boot_clock.clone(),

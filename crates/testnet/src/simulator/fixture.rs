@@ -99,10 +99,10 @@ fn build_staking_operations(builder: &ChainBuilder, slot: Slot) -> Vec<SignedOpe
     let exit = |index| {
         Subjects::new(Role::Validator, [index]).map(|it| builder.sign_as_subjects(Action::Exit(it)))
     };
-    Vec::from_iter(match epoch {
+    Vec::from_iter(match UPGRADE_EPOCH - epoch {
         _ if state.get_epoch() == epoch => None,
-        9..=13 | 250 => exit(epoch % 128),
-        247 | 249 => Some(
+        16 | 13 | 6 => exit(epoch % 128),
+        9 | 7 => Some(
             builder.sign_operation(DEPOSIT_ACCOUNT, builder.build_deposits(DEPOSIT_ACCOUNT, 4, 32)),
         ),
         _ => None,
@@ -167,8 +167,8 @@ impl Fixture {
         }
         if kind.has_upgrade() {
             let changes = [
-                // The trust period must cover the wrong clocks, and at genesis an empty data directory.
-                ("withdrawal_delay_epochs", 240),
+                // A fast clock or an empty data directory can make a start exceed the shorter trust period.
+                ("withdrawal_delay_epochs", if kind == FixtureKind::Staking { 8 } else { 512 }),
                 ("genesis_time", GENESIS_TIME),
                 ("slot_duration_ms", options.slot_duration_ms),
             ];

@@ -24,7 +24,7 @@ use cassowary_storage::{
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId, Refusal, Topic};
 use cassowary_types::{
-    Checkpoint, NetworkConfig, Root, SecretKey, Timestamp, ValidatorIndex, get_start_slot,
+    Checkpoint, Epoch, NetworkConfig, Root, SecretKey, Timestamp, ValidatorIndex, get_start_slot,
 };
 
 use super::checker::Checker;
@@ -98,6 +98,7 @@ pub struct NodeProcess {
     pub signer_events: VecDeque<SignerEvent>,
     pub accepted_operations: AcceptedOperations,
     has_signer: bool,
+    trusted_epoch: Epoch,
     fixture: &'static Fixture,
     config: NetworkConfig,
     start_time: Timestamp,
@@ -145,6 +146,7 @@ impl NodeProcess {
             signer_events: VecDeque::new(),
             accepted_operations: AcceptedOperations::default(),
             has_signer: validators.is_none(),
+            trusted_epoch: disks.trusted_epoch,
             fixture,
             config: config.clone(),
             start_time: environment.network.now,
@@ -186,14 +188,14 @@ impl NodeProcess {
         let (config, clock) = (self.config.clone(), environment.clock);
         let uptime = environment.network.now - self.start_time;
         let nonce_seed = Root::right_padding_from(&environment.driver.process_id.to_le_bytes());
-        let has_signer = self.has_signer;
-        let mut options =
-            StartOptions { uptime, nonce_seed, has_signer, ..StartOptions::default() };
-        // Genesis can be older than the trust period, so the operator of a wiped node sets `--accept-old-checkpoint`.
-        if self.store.get_finalized().max(keys.get_finality_floor()).is_none_or(|it| it.epoch == 0)
-        {
-            options.trusted_epoch = cassowary_types::get_epoch(config.get_slot_at(clock));
-        }
+        let (has_signer, trusted_epoch) = (self.has_signer, self.trusted_epoch);
+        let options = StartOptions {
+            uptime,
+            nonce_seed,
+            has_signer,
+            trusted_epoch,
+            ..StartOptions::default()
+        };
         let mut node = Node::open(config, self.store.clone(), keys, options, clock)?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock)?;

@@ -9,7 +9,7 @@ use cassowary_types::{Epoch, NetworkConfig, Slot, Timestamp, get_epoch};
 use super::SignerService;
 use super::sessions::{Session, Voters, count_nodes};
 use crate::readiness::limits::{MAX_CLOCK_LEAD_SLOTS, get_max_call_gap};
-use crate::readiness::{Clocks, awaits_quorum};
+use crate::readiness::{Clocks, awaits_quorum, is_chain_running};
 use crate::signer::{FenceEvidence, NotSigningReason, SigningPermit};
 
 /// After a start, the nodes get this many twelfths of a slot to connect, so that the first is not a majority.
@@ -23,6 +23,10 @@ pub struct PermitState {
     start_time: Timestamp,
     /// Whether that was before genesis, and nothing has been signed.
     is_launch: bool,
+    /// Until the first permit: a matching marker so old that a copy of the directory can have run elsewhere since.
+    expired_marker: Option<LastCurrent>,
+    /// Whether the fence has no other cause than `expired_marker`.
+    is_fenced_by_age: bool,
     last_call_time: Timestamp,
     /// When a node with an answer last agreed with the clock.
     last_answer_time: Timestamp,
@@ -39,7 +43,12 @@ impl PermitState {
         keys: &SlashingProtection,
         now: Timestamp,
     ) -> Self {
+        let clocks = Clocks { system_time: now, boot_time: node_record.read_boot_time() };
+        let last_current = keys.get_last_current().or(node_record.get_last_current());
         Self {
+            expired_marker: last_current
+                .filter(|last| keys.is_current() && clocks.has_outlived(config, *last)),
+            is_fenced_by_age: false,
             node_record,
             start_time: now,
             is_launch: now < config.get_slot_start(0) && keys.get_last_signed_slot().is_none(),
@@ -133,10 +142,11 @@ impl SignerService {
         }
         state.last_answer_time = now;
         let chain_source_epoch = voters.find_confirmed_epoch(|report| report.source_epoch);
+        let head_slot = voters.find_confirmed_epoch(|report| report.head_slot);
         let clock_lag = voters.iter_sessions().map(Session::get_clock_lead).max();
         let clocks = Clocks { system_time: now, boot_time: state.node_record.read_boot_time() };
         if self.signer.get_permit().is_none() {
-            self.grant_permit(clocks, clock_lag.unwrap_or_default())?;
+            self.grant_permit(clocks, clock_lag.unwrap_or_default(), head_slot)?;
         }
         let (config, state) = (&self.config, &mut self.permit_state);
         let slot = config.get_slot_at(now);
@@ -149,7 +159,7 @@ impl SignerService {
                 ..LastCurrent::default()
             })?;
         }
-        let is_accepted = is_new_slot && state.node_record.take_consent()?;
+        let is_accepted = is_new_slot && state.node_record.take_consent();
         if is_accepted {
             tracing::warn!("the operator has accepted the keys directory, which lifts its fence");
         }
@@ -165,14 +175,26 @@ impl SignerService {
         Ok(())
     }
 
-    /// Records the fence unless the record is current. The clock is up to `clock_lag` behind those of the nodes.
-    fn grant_permit(&mut self, clocks: Clocks, clock_lag: Timestamp) -> Result<(), StorageError> {
-        let needs_fence = self.has_clock_jumped(clocks.system_time);
+    /// Records the fence unless the record is current. The clock is up to `clock_lag` behind those of the nodes,
+    /// whose heads reach `head_slot`.
+    fn grant_permit(
+        &mut self,
+        clocks: Clocks,
+        clock_lag: Timestamp,
+        head_slot: Slot,
+    ) -> Result<(), StorageError> {
+        let has_jumped = self.has_clock_jumped(clocks.system_time);
         let (config, state, keys) = (&self.config, &mut self.permit_state, &mut self.signer.keys);
         let start_time = state.start_time + clock_lag;
         let is_launch = state.is_launch && start_time < config.get_slot_start(0);
         let last_lost_slot =
             (!is_launch).then(|| config.get_slot_at(start_time) + MAX_CLOCK_LEAD_SLOTS);
+        let is_confirmed = |last| is_chain_running(last, head_slot, config.get_slot_at(start_time));
+        let has_expired = state.expired_marker.take().is_some_and(|last| !is_confirmed(last));
+        let needs_fence = has_jumped || has_expired;
+        if needs_fence {
+            state.is_fenced_by_age = !has_jumped && !awaits_quorum(keys);
+        }
         if let Some(slot) = last_lost_slot.filter(|_| needs_fence || !keys.is_current()) {
             keys.fence_whole_epoch(slot);
         }
@@ -188,7 +210,9 @@ impl SignerService {
     /// Returns the slot from which the nodes should count a quorum, if one can end a fence.
     pub(super) fn get_quorum_start_slot(&self) -> Option<Slot> {
         // A false quorum allows a surround vote, and a node with the only token can pass for any number of nodes.
-        let is_useful = self.token_count > 1 && awaits_quorum(&self.signer.keys);
+        // After a mere stop it counts all the same, or a signer whose stake finality needs would never resume.
+        let is_trusted = self.token_count > 1 || self.permit_state.is_fenced_by_age;
+        let is_useful = is_trusted && awaits_quorum(&self.signer.keys);
         self.signer.get_permit().filter(|_| is_useful).map(|permit| permit.answer_slot)
     }
 

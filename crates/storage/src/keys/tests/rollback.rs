@@ -136,5 +136,5 @@ fn consent_is_taken_once_and_only_a_node_without_a_trace_is_new() {
 
     let file = machine.marker_directory.as_ref().unwrap().open_file(CONSENT_FILE).unwrap();
     file.write_at(0, b"1").unwrap();
-    assert_eq!([(); 2].map(|()| store.node.take_consent().unwrap()), [true, false]);
+    assert_eq!([(); 2].map(|()| store.node.take_consent()), [true, false]);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cassowary_network::limits::MAX_PEER_COUNT_FACTOR;
 use cassowary_network::{ChannelId, CoreConfig};
-use cassowary_protocol::{Node, Readiness, WaitReason};
+use cassowary_protocol::{Node, ProtocolError, Readiness, WaitReason};
 use cassowary_storage::{
     BootTime, CONSENT_FILE, Disk, HistoryOptions, HistoryStore, KeyStore, MemoryDisk, Retention,
     RetentionOptions, ShareOption,
@@ -90,6 +90,7 @@ impl Host {
             chain,
             history,
             peers,
+            trusted_epoch: 0,
             keys,
             boot_clock,
             markers,
@@ -292,6 +293,9 @@ impl Host {
 
     fn stop_process(&mut self, crash: Crash, world: &mut World) {
         let network = &mut world.network;
+        let node = self.get_node_process().and_then(|process| process.node.as_ref());
+        let voted_epoch = node.and_then(|node| node.get_voted_epoch());
+        self.disks.trusted_epoch = voted_epoch.unwrap_or(self.disks.trusted_epoch);
         (self.process, self.backlog) = (None, None);
         self.disks.set_failing_write(None);
         if crash.is_power_loss {
@@ -322,7 +326,7 @@ impl Host {
             }
             (Err(error), _) => {
                 tracing::debug!(host = self.index, %error, "exited");
-                let Some(crash) = self.find_expected_exit(&error) else {
+                let Some(crash) = self.find_expected_exit(&error, world) else {
                     return Err(error.context(format!("host {}", self.index)));
                 };
                 world.network.counters.increment("exits");
@@ -335,7 +339,19 @@ impl Host {
     }
 
     /// Returns the restart that follows `error`, if the node is allowed to stop with it.
-    fn find_expected_exit(&mut self, error: &anyhow::Error) -> Option<Crash> {
+    fn find_expected_exit(&mut self, error: &anyhow::Error, world: &mut World) -> Option<Crash> {
+        if let Some(ProtocolError::TrustExpired(_)) = error.downcast_ref() {
+            // On a right clock, the operator gives a recent `--checkpoint`, which has to suffice.
+            let checkpoint = Some(world.checker.get_finalized_checkpoint(0));
+            if self.clock_offset_ms > 0 {
+                world.network.counters.increment("expired_starts_on_fast_clocks");
+            } else if std::mem::replace(&mut self.checkpoint, checkpoint) == checkpoint {
+                return None;
+            } else {
+                world.network.counters.increment("expired_starts");
+            }
+            return Some(Crash { is_key_removed: self.is_key_removed, ..Crash::EXIT });
+        }
         self.damaged_file_count = self.damaged_file_count.checked_sub(1)?;
         // A running node may stop when it finds damage, but it must start with it.
         (self.process.is_some() && format!("{error:#}").contains("stored data is damaged"))

@@ -15,13 +15,14 @@ impl Host {
         {
             world.checker.restarts.record_rollback(self.index);
         }
-        let Disks { chain, history, peers, keys, identity, .. } = &mut self.disks;
+        let Disks { chain, history, peers, trusted_epoch, keys, identity, .. } = &mut self.disks;
         match crash.data {
             Directory::Current => {}
             Directory::Old => {
-                (*chain, *history, *peers) = (backup.chain, backup.history, backup.peers)
+                (*chain, *history, *peers) = (backup.chain, backup.history, backup.peers);
+                *trusted_epoch = backup.trusted_epoch;
             }
-            Directory::Empty => (*chain, *history, *peers) = Default::default(),
+            Directory::Empty => (*chain, *history, *peers, *trusted_epoch) = Default::default(),
         }
         match crash.keys {
             Directory::Current => {}

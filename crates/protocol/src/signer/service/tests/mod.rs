@@ -384,6 +384,27 @@ fn a_clock_jump_sets_a_fence_although_the_marker_matches() {
     assert_eq!(harness.get_reason_name(), Some("start_epoch"));
 }
 
+/// A copy of the directory can have voted with a higher source during the stop.
+#[test]
+fn a_long_stop_sets_a_fence_unless_other_validators_have_extended_the_chain() {
+    for (head_slot, is_fenced) in [(SLOT, true), (SLOT + 70, true), (SLOT + 99, false)] {
+        let mut harness = Harness::new(1);
+        let (duration, time) =
+            (harness.config.get_slot_duration() * 100, harness.boot_clock.read_time());
+        harness.now += duration;
+        harness.boot_clock.set_time(BootTime { elapsed: time.elapsed + duration, ..time });
+        let report = NodeReport { head_slot, ..create_report(9) };
+        harness.reports = NODES.map(|_| Some(report.clone()));
+        harness.restart();
+        harness.run_until(SLOT + 130, 0);
+        assert_eq!(harness.signs_vote(create_data(SLOT + 130, 9, 1), 0), !is_fenced, "{head_slot}");
+
+        let quorum = Some(QuorumReport { start_slot: SLOT + 100, source_epoch: 9 });
+        harness.reports = NODES.map(|_| Some(NodeReport { quorum, ..report.clone() }));
+        assert!(harness.signs_vote(create_data(SLOT + 130, 9, 1), 1));
+    }
+}
+
 #[test]
 fn only_the_nodes_of_most_tokens_or_the_operator_end_a_fence_that_the_chain_does_not() {
     for token_count in [1, 3] {
