@@ -11,7 +11,9 @@ Found by `clean_restart_loses_votes` and `signer_restart_drops_imported_votes`.
 | Keep the signed votes in the tmpfs | Not built. A vote may leave only if its claim has become durable, which two files do not show |
 | **Keep the signed votes of three slots in the record** | Chosen. One write holds the claim and the vote, so a later process may always repeat it |
 
-Cost: each write grows by 4 bytes for each of those votes, and about 250 for each subnet. Release 0.6.0 cannot read a record that has votes.
+The first version also repeated a vote after a restart with other upgrades, where its signature is invalid and gets the node banned. A stored vote now has its signing root (`a_vote_that_was_signed_under_other_upgrades_is_not_sent_after_a_restart`).
+
+Cost: each write grows by 4 bytes for each of those votes, and about 280 for each subnet. Release 0.6.0 cannot read a record that has votes.
 
 **A second restart.** With that fix, the check still lost the votes of one downtime. A process had renewed the marker, and stopped before it cast them. The record's bounds now show which recent votes are uncast.
 

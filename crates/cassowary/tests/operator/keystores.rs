@@ -152,3 +152,40 @@ async fn bad_input_is_named_and_imports_no_key() {
     assert!(log.contains("not an EIP-3076 interchange file"), "{log}");
     assert_eq!(fs::read_to_string(workspace.get_path("password")).unwrap(), "secret\n");
 }
+
+#[tokio::test]
+async fn a_key_that_has_moved_without_its_removal_moves_no_second_time() {
+    let (workspace, config) = create_workspace().await;
+    let keys = list_usable_keys(&workspace, "net/keys/node-0", &config);
+    let selection = format!("--public-key {}", keys[0].0);
+    workspace.run_to_success(&format!("keys export {SOURCE} {FILES} {selection}")).await;
+    let files = FILES.replace("out", "rest");
+    workspace.run_to_success(&format!("keys export {SOURCE} {files} --remove")).await;
+    workspace.run_to_success(&format!("keys import {TARGET} {files}")).await;
+    assert_eq!(list_usable_keys(&workspace, "target", &config), keys[1..]);
+
+    let files = FILES.replace("out", "last");
+    workspace.run_to_success(&format!("keys export {SOURCE} {files} --remove {selection}")).await;
+    let log = workspace.run_to_failure(&format!("keys import {TARGET} {files}")).await;
+    assert!(log.contains("an earlier export"), "{log}");
+}
+
+#[tokio::test]
+async fn a_refused_import_keeps_the_lost_keys_listed_and_the_files_of_their_move_restore_them() {
+    let (workspace, config) = create_workspace().await;
+    let keys = list_usable_keys(&workspace, "net/keys/node-0", &config);
+    let (files, other) = (FILES.replace("out", "other"), TARGET.replace("target", "third"));
+    for (files, key, directory) in [(FILES, keys[0], TARGET), (&files, keys[1], &other)] {
+        let export = format!("keys export {SOURCE} {files} --remove --public-key {}", key.0);
+        workspace.run_to_success(&export).await;
+        workspace.run_to_success(&format!("keys import {directory} {files}")).await;
+    }
+    fs::remove_file(workspace.get_path("target/validator_keys.json")).unwrap();
+    let import = format!("keys import {TARGET} --password-file password --keystores");
+    let log = workspace.run_to_failure(&format!("{import} out other")).await;
+    assert!(log.contains("has already been imported"), "{log}");
+    let log = workspace.run_to_failure(&format!("{import} other")).await;
+    assert!(log.contains("the signing record beside it lists validators"), "{log}");
+    workspace.run_to_success(&format!("{import} out")).await;
+    assert_eq!(list_usable_keys(&workspace, "target", &config), [keys[0]]);
+}

@@ -99,10 +99,10 @@ impl Signer {
         let mut detector = DuplicateDetector::new(start_time);
         keys.get_last_signed_slot().into_iter().for_each(|slot| detector.ignore_until(slot));
         Self {
+            recent_votes: RecentVotes::new(&keys, &config),
             config,
             key_list: Arc::new(KeyList::new(&keys)),
             origins: KeyOrigins::new(&keys),
-            recent_votes: RecentVotes::new(&keys),
             keys,
             detector,
             outbox: Outbox::default(),

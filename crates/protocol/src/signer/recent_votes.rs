@@ -2,7 +2,9 @@
 //! a vote's claim and the end of its publication, and the record forbids a new signature, so the old one is repeated.
 
 use cassowary_storage::SlashingProtection;
-use cassowary_types::{AttestationData, Decode, Encode, PositionSet, Signature, Slot};
+use cassowary_types::{
+    AttestationData, Decode, Encode, NetworkConfig, PositionSet, Root, Signature, Slot,
+};
 
 use super::{MAX_OVERDUE_SLOT_COUNT, SignedMessage, SubnetVote};
 use crate::votes::Aggregate;
@@ -15,6 +17,8 @@ const PUBLICATION_SLOT_COUNT: Slot = 2;
 struct RecentVote {
     /// The clock's slot when the vote was signed or last repeated.
     release_slot: Slot,
+    /// That of `data`, which depends on the upgrades. Peers ban a node that sends a vote of other ones.
+    signing_root: Root,
     subnet: u8,
     data: AttestationData,
     signature: Signature,
@@ -39,9 +43,11 @@ pub struct RecentVotes {
 
 impl RecentVotes {
     /// The votes in a copy or a restored record are those of another process.
-    pub fn new(keys: &SlashingProtection) -> Self {
+    pub fn new(keys: &SlashingProtection, config: &NetworkConfig) -> Self {
         let votes = Vec::from_ssz_bytes(keys.get_recent_votes()).ok().filter(|_| keys.is_current());
-        Self { votes: votes.unwrap_or_default(), is_interrupted: true }
+        let mut votes: Vec<RecentVote> = votes.unwrap_or_default();
+        votes.retain(|vote| vote.signing_root == config.get_vote_signing_root(&vote.data));
+        Self { votes, is_interrupted: true }
     }
 
     /// Stores the votes among the new `messages` in `keys`. After an interruption, it adds the earlier ones to `messages`.
@@ -49,6 +55,7 @@ impl RecentVotes {
         &mut self,
         messages: &mut Vec<SignedMessage>,
         keys: &mut SlashingProtection,
+        config: &NetworkConfig,
         clock_slot: Slot,
     ) {
         if std::mem::take(&mut self.is_interrupted) {
@@ -63,6 +70,7 @@ impl RecentVotes {
             let SubnetVote { subnet, attestation } = &**vote;
             self.votes.push(RecentVote {
                 release_slot: clock_slot,
+                signing_root: config.get_vote_signing_root(&attestation.data),
                 subnet: *subnet,
                 data: attestation.data,
                 signature: attestation.signature,

@@ -60,7 +60,12 @@ impl Signer {
             SignRequest::Block(block) => self.sign_block(Arc::unwrap_or_clone(block))?,
             SignRequest::Vote(request) => {
                 let mut messages = self.sign_votes(request)?;
-                self.recent_votes.update_votes(&mut messages, &mut self.keys, clock_slot);
+                self.recent_votes.update_votes(
+                    &mut messages,
+                    &mut self.keys,
+                    &self.config,
+                    clock_slot,
+                );
                 messages
             }
             SignRequest::SyncVote(request) => self.sign_sync_vote(request)?,

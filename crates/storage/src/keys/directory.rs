@@ -21,25 +21,31 @@ pub(super) struct StoredRecords {
     validators: SlashingProtection,
     /// The finality floor of an earlier release's record, if the directory has that record.
     old_floor: Option<Checkpoint>,
-    /// If there is no key: those that the record lists and that have not been removed.
+    /// If there is no key file: the keys that the record lists and that have not left.
     lost_keys: Vec<PublicKey>,
 }
 
 impl StoredRecords {
+    /// `keys` is `None` if the key file is absent.
     pub fn read(
         disk: &dyn Disk,
         config: &NetworkConfig,
-        keys: Vec<KeyEntry>,
+        keys: Option<Vec<KeyEntry>>,
         machine: &Machine,
     ) -> Result<Self, KeysError> {
         let genesis_root = config.genesis_block_root;
+        let (has_key_file, keys) = (keys.is_some(), keys.unwrap_or_default());
         let (mut store, old_copy) =
             RecordStore::open(disk, "signing_record", genesis_root, machine)?;
         let node = NodeRecord::open(disk, genesis_root, machine)?;
         let old_floor = old_copy.map(|copy| migration::migrate_record(&mut store, &copy, &keys));
         let (table, bounds) = (&store.table.bytes, &store.record.vote_bounds);
-        let lost_keys = (0..if keys.is_empty() { count_entries(table) } else { 0 })
-            .filter(|it| bounds.get_bounds(*it).is_some_and(|it| it.state != KeyState::Removed))
+        let lost_keys = (0..if has_key_file { 0 } else { count_entries(table) })
+            .filter(|it| {
+                bounds
+                    .get_bounds(*it)
+                    .is_some_and(|it| !matches!(it.state, KeyState::Removed | KeyState::Exported))
+            })
             .map(|entry| get_public_key(table, entry))
             .collect();
         let old_floor = old_floor.transpose()?;
@@ -49,13 +55,14 @@ impl StoredRecords {
 
     /// Writes what `read` has found out, which migrates an earlier release's record.
     pub fn into_store(self, disk: &dyn Disk) -> Result<KeyStore, KeysError> {
-        let Self { mut node, mut validators, old_floor, .. } = self;
+        let Self { mut node, mut validators, old_floor, lost_keys } = self;
         let node_key = files::read_or_create_node_key(disk)?;
         // The floor is durable in the node's record before a write replaces the record that has it.
         if let Some(floor) = old_floor.filter(|floor| floor.root != Root::ZERO) {
             node.raise_finality_floor(floor)?;
         }
-        if validators.store.has_record() {
+        // The record lists lost keys until the import that restores them writes it.
+        if validators.store.has_record() && lost_keys.is_empty() {
             // A reboot removes the marker that has made the keys suspect, and a removed key can return.
             validators.commit_record()?;
         }
@@ -86,7 +93,7 @@ impl CheckedKeys {
         let path = key_file.get_directory();
         files::check_for_unusable_keys(path, arriving_keys.is_some())?;
         json_file::check_permissions(&path.join(files::NODE_KEY_FILE))?;
-        let keys = key_file.read_keys()?;
+        let keys = key_file.exists().then(|| key_file.read_keys()).transpose()?;
         let machine = Machine::open(path, config.genesis_block_root);
         let records = StoredRecords::read(&*disk, config, keys, &machine)?;
         let has_all_keys = match arriving_keys {
@@ -102,6 +109,11 @@ impl CheckedKeys {
 
     pub fn get_key_file(&self) -> &KeyFile {
         &self.key_file
+    }
+
+    /// Returns the keys that the directory has lost with its key file.
+    pub fn get_lost_keys(&self) -> &[PublicKey] {
+        &self.records.lost_keys
     }
 
     pub fn get_validators(&self) -> &SlashingProtection {

@@ -238,7 +238,7 @@ impl KeyStore {
         keys: Vec<KeyEntry>,
         machine: &Machine,
     ) -> Result<Self, KeysError> {
-        StoredRecords::read(disk, config, keys, machine)?.into_store(disk)
+        StoredRecords::read(disk, config, Some(keys), machine)?.into_store(disk)
     }
 
     /// Returns whether the node has no validator key, no record and no marker, and so has promised nothing.

@@ -1,7 +1,6 @@
 //! The file beside the keystores of a move that names the keys directory which has taken each key. The files of a
 //! move outlast it, and a second import of them would run a key in two places.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
@@ -39,8 +38,8 @@ impl Destination {
 #[serde(deny_unknown_fields)]
 struct FileContents {
     format_version: u32,
-    /// By public key. A key that no directory has taken is absent.
-    destinations: BTreeMap<String, Destination>,
+    /// By public key. A key that one import may take has `None`.
+    destinations: BTreeMap<String, Option<Destination>>,
 }
 
 pub struct DestinationsFile {
@@ -63,20 +62,42 @@ impl DestinationsFile {
         Ok(Self { path, contents, _lock: lock })
     }
 
-    /// Durably lets one import take each of `public_keys`, which leave `source`. Those of `exported_keys` have left it
-    /// before, so another directory can have taken them already.
-    pub fn release_keys(
+    /// Returns whether an export from `source` to this file's directory has begun for `key`.
+    pub fn has_export(&self, source: &Destination, key: &PublicKey) -> bool {
+        let has_arrived =
+            |it: &Destination| it.is_complete && it.directory_id == source.directory_id;
+        let entry = self.contents.destinations.get(&key.0.to_string());
+        entry.is_some_and(|destination| !destination.as_ref().is_some_and(has_arrived))
+    }
+
+    /// Durably lists `public_keys` as still at `source`. Those of `exported_keys` have left it before, so they keep
+    /// the destination of that export, which is unknown if it had other files.
+    pub fn begin_export(
         &mut self,
         source: &Destination,
         public_keys: &HashSet<PublicKey>,
         exported_keys: &HashSet<PublicKey>,
     ) -> anyhow::Result<()> {
+        let path = "the destination of an earlier export".into();
+        let unknown = Destination { directory_id: Root::ZERO, path, is_complete: true };
         for key in public_keys {
-            if let Entry::Occupied(entry) = self.contents.destinations.entry(key.0.to_string())
-                && (!exported_keys.contains(key) || entry.get().directory_id == source.directory_id)
-            {
-                entry.remove();
+            if !exported_keys.contains(key) || !self.has_export(source, key) {
+                let destination = if exported_keys.contains(key) { &unknown } else { source };
+                self.contents.destinations.insert(key.0.to_string(), Some(destination.clone()));
             }
+        }
+        Ok(replace_secret_file(&self.path, &self.contents)?)
+    }
+
+    /// Durably lets one import take each of `public_keys` that `begin_export` has listed as at `source`.
+    pub fn release_keys(
+        &mut self,
+        source: &Destination,
+        public_keys: &HashSet<PublicKey>,
+    ) -> anyhow::Result<()> {
+        for key in public_keys {
+            let entry = self.contents.destinations.entry(key.0.to_string()).or_default();
+            entry.take_if(|destination| destination.directory_id == source.directory_id);
         }
         Ok(replace_secret_file(&self.path, &self.contents)?)
     }
@@ -110,12 +131,12 @@ impl MovedKeys {
     ) -> anyhow::Result<()> {
         for (file, keys) in &self.0 {
             for key in keys.iter().filter(|key| is_new(key)) {
-                let Some(found) = file.contents.destinations.get(&key.0.to_string()) else {
+                let Some(Some(found)) = file.contents.destinations.get(&key.0.to_string()) else {
                     continue;
                 };
                 ensure!(
                     found.directory_id == destination.directory_id && !found.is_complete,
-                    "the key {} has already been imported from these files into {}, and a key in two places \
+                    "the key {} has already been imported into {}, and a key in two places \
                      gets slashed; export it there, or remove {} if that directory is permanently gone",
                     key.0,
                     found.path,
@@ -135,7 +156,7 @@ impl MovedKeys {
         for (file, keys) in &mut self.0 {
             for key in keys {
                 let entry = file.contents.destinations.entry(key.0.to_string());
-                let found = entry.or_insert_with(|| destination.clone());
+                let found = entry.or_default().get_or_insert_with(|| destination.clone());
                 found.is_complete |= is_complete && found.directory_id == destination.directory_id;
             }
             replace_secret_file(&file.path, &file.contents)

@@ -154,17 +154,28 @@ pub fn export_keys(arguments: Arguments) -> anyhow::Result<()> {
 
     let (mut directory, checked_keys) =
         LockedDirectory::open(&arguments.directory, keys_password.as_ref(), None)?;
-    let keys = select_keys(&arguments, &directory.keys, &directory.config)?;
-    let public_keys = keys.iter().map(|(key, _)| key).chain(&arguments.public_keys);
-    let public_keys: HashSet<_> = public_keys.copied().collect();
+    let mut keys = select_keys(&arguments, &directory.keys, &directory.config)?;
     // It creates the directory of the keystores, in which the interchange file often is.
     let mut destinations =
         arguments.keystores.as_deref().map(DestinationsFile::open).transpose()?;
-    arguments.keystores.iter().try_for_each(|it| check_for_other_keystores(it, &public_keys))?;
     let store = directory.open_store(checked_keys)?;
     let source = Destination::new(&arguments.directory.keys_dir, &store)?;
     let mut record = store.validators;
     let exported_keys: HashSet<_> = record.iter_keys_in_state(KeyState::Exported).collect();
+    if let Some(file) = destinations.as_ref().filter(|_| arguments.public_keys.is_empty()) {
+        let key_count = keys.len();
+        keys.retain(|(key, _)| !exported_keys.contains(key) || file.has_export(&source, key));
+        if keys.len() < key_count {
+            eprintln!("skipped {} keys that an earlier export has moved", key_count - keys.len());
+        }
+        ensure!(!keys.is_empty(), "the keys directory has no other keys");
+    }
+    let public_keys = keys.iter().map(|(key, _)| key).chain(&arguments.public_keys);
+    let public_keys: HashSet<_> = public_keys.copied().collect();
+    arguments.keystores.iter().try_for_each(|it| check_for_other_keystores(it, &public_keys))?;
+    destinations
+        .iter_mut()
+        .try_for_each(|it| it.begin_export(&source, &public_keys, &exported_keys))?;
     let has_keystores = destinations.is_some();
     write_interchange(
         interchange_path,
@@ -173,9 +184,7 @@ pub fn export_keys(arguments: Arguments) -> anyhow::Result<()> {
         &mut record,
         &directory.config,
     )?;
-    if let Some(destinations) = &mut destinations {
-        destinations.release_keys(&source, &public_keys, &exported_keys)?;
-    }
+    destinations.iter_mut().try_for_each(|file| file.release_keys(&source, &public_keys))?;
     write_keystores(&keys)?;
     if arguments.remove {
         directory.remove_keys(keys.iter().map(|(_, key)| key));

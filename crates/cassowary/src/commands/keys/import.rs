@@ -138,9 +138,12 @@ pub fn import_keys(arguments: Arguments) -> anyhow::Result<()> {
     let imports = password.map(|it| decrypt_keystores(&keystores, &it, &config, arguments.threads));
     let imports = imports.transpose()?.unwrap_or_default();
 
+    let lost_keys: HashSet<_> = checked_keys.get_lost_keys().iter().copied().collect();
     let store = directory.open_store(checked_keys)?;
     let destination = Destination::new(&arguments.directory.keys_dir, &store)?;
-    moved_keys.check_unused(&destination, |key| !present_keys.contains(key))?;
+    moved_keys.check_unused(&destination, |key| {
+        !present_keys.contains(key) && !lost_keys.contains(key)
+    })?;
     moved_keys.record_destination(&destination, false)?;
     let mut record = store.validators;
     let are_new =

@@ -1,5 +1,7 @@
 //! Nodes that fail, that disagree with the signer, or that see its keys sign elsewhere.
 
+use cassowary_types::{Schedule, Upgrade, get_start_slot};
+
 use super::*;
 use crate::signer::PtcVoteRequest;
 
@@ -35,6 +37,23 @@ fn a_vote_that_no_node_has_received_is_sent_after_a_restart() {
     harness.run_until(SLOT + 1, 0);
     let votes = list_votes(&harness.exchange(0, request_vote(create_data(SLOT + 1, 9, 1), 1)));
     assert!(NODES.iter().all(|node| votes.contains(&(*node, data))), "{votes:?}");
+}
+
+#[test]
+fn a_vote_that_was_signed_under_other_upgrades_is_not_sent_after_a_restart() {
+    let (mut harness, slot) = (Harness::new(1), get_start_slot(258));
+    harness.now = harness.config.get_slot_start(slot - 40);
+    harness.reports = NODES.map(|_| Some(create_report(257)));
+    harness.run_until(slot, 0);
+    assert!(harness.signs_vote(create_data(slot, 257, 1), 0));
+    harness.config.schedule = Schedule::new(vec![Upgrade::new(256)]).unwrap();
+    let schedule_digest = harness.config.schedule.get_digest(258);
+    harness.reports = NODES.map(|_| Some(NodeReport { schedule_digest, ..create_report(257) }));
+    harness.restart();
+    harness.run_until(slot + 1, 0);
+    let data = create_data(slot + 1, 257, 1);
+    let votes = list_votes(&harness.exchange(0, request_vote(data, 1)));
+    assert_eq!(votes, NODES.map(|node| (node, data)));
 }
 
 #[test]
