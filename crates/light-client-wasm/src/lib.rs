@@ -111,6 +111,12 @@ impl LightClient {
         Ok(self.follower.renew_trust(std::time::Duration::from_millis(time_ms as u64))?)
     }
 
+    /// Counts the trust period from `time_ms`. Without it, `renewTrust` refuses a root of chain version 1.
+    #[wasm_bindgen(js_name = acceptOldCheckpoint)]
+    pub fn accept_old_checkpoint(&mut self, time_ms: f64) {
+        self.follower.accept_old_checkpoint(std::time::Duration::from_millis(time_ms as u64));
+    }
+
     #[wasm_bindgen(js_name = getFinalizedHeader)]
     pub fn get_finalized_header(&self) -> Header {
         self.follower.get_finalized_header().into()

@@ -171,6 +171,8 @@ pub struct Follower {
     is_domain_proven: bool,
     /// The clock of `config` is the caller's own, and not a server's.
     is_clock_trusted: bool,
+    /// The caller vouches for the age of the trusted root.
+    is_age_accepted: bool,
     min_finality_signer_count: usize,
     trust: Trust,
 }
@@ -195,6 +197,7 @@ impl Follower {
             committee_pair_roots: [hash_committee_pair(&bootstrap), None],
             is_domain_proven: true,
             is_clock_trusted: true,
+            is_age_accepted: false,
             trust: Trust::new(&bootstrap.header.beacon),
             second_committee_root: sibling.map(|root| (second_period, *root)),
             finalized_header: bootstrap.header.beacon,
@@ -247,13 +250,19 @@ impl Follower {
     }
 
     /// Fails if the newest header as of the last successful call is older than the trust period. What the follower
-    /// has verified since then can be a forgery by validators that have withdrawn.
+    /// has verified since then can be a forgery by validators that have withdrawn. Under chain version 1, that age is
+    /// known only from the caller's own configuration.
     pub fn renew_trust(&mut self, now: Timestamp) -> Result<(), TrustError> {
+        let is_version_1 = self.get_rules_summary().is_some_and(|summary| summary.version == 0);
+        if is_version_1 && !self.is_clock_trusted && !self.is_age_accepted {
+            return Err(TrustError::UnprovenAge);
+        }
         self.trust.renew(self.optimistic_header.slot, &self.config, now)
     }
 
     /// Counts the trust period from `now`. Call it after `prove_rules`, or with a clock that is known to be right.
     pub fn accept_old_checkpoint(&mut self, now: Timestamp) {
+        self.is_age_accepted = true;
         self.trust.epoch = self.trust.epoch.max(Trust::read_epoch(&self.config, now));
     }
 

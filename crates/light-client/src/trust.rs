@@ -15,6 +15,11 @@ pub enum TrustError {
         "{0}; give a recent --trusted-root, or --accept-old-checkpoint if the whole network has stopped that long"
     )]
     Expired(TrustExpired),
+    #[error(
+        "the trusted root has chain version 1, so it proves neither the clock nor a later upgrade; \
+         give --network, or --accept-old-checkpoint if the root is known to be recent"
+    )]
+    UnprovenAge,
 }
 
 #[derive(Clone, Debug)]

@@ -24,7 +24,7 @@ pub async fn start_node(period_count: u64) -> (TestNode, BuiltBlock) {
     (node, blocks.swap_remove(63))
 }
 
-pub fn create_client_command(url: &str, trusted_root: Root, arguments: &[&str]) -> Command {
+pub fn create_plain_command(url: &str, trusted_root: Root, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_cassowary"));
     command
         .args(["light-client", "--api", url, "--trusted-root", &trusted_root.to_string()])
@@ -33,9 +33,17 @@ pub fn create_client_command(url: &str, trusted_root: Root, arguments: &[&str]) 
     command
 }
 
+/// Vouches for the age of `trusted_root`, which a chain of version 1 does not prove.
+pub fn create_client_command(url: &str, trusted_root: Root, arguments: &[&str]) -> Command {
+    create_plain_command(url, trusted_root, &[arguments, &["--accept-old-checkpoint"]].concat())
+}
+
+pub async fn run_command(mut command: Command) -> Output {
+    tokio::time::timeout(TEST_TIMEOUT, command.output()).await.unwrap().unwrap()
+}
+
 pub async fn run_light_client(url: &str, trusted_root: Root, arguments: &[&str]) -> Output {
-    let output = create_client_command(url, trusted_root, arguments).output();
-    tokio::time::timeout(TEST_TIMEOUT, output).await.unwrap().unwrap()
+    run_command(create_client_command(url, trusted_root, arguments)).await
 }
 
 pub fn read_last_line(output: Output) -> String {

@@ -1,13 +1,21 @@
 //! The trust period and the proven clock of `cassowary light-client`, and the routes that name the rules.
 
+use std::process::Output;
+
 use axum::response::IntoResponse;
 use cassowary_state::{ChainBuilder, GenesisOptions};
-use cassowary_types::{Parameters, Schedule, Slot, Upgrade, read_system_time};
+use cassowary_types::{NetworkConfig, Parameters, Root, Schedule, Slot, Upgrade, read_system_time};
 use serde_json::json;
 
 use crate::fixture::TestNode;
-use crate::light_client::{assert_failure, read_last_line, run_light_client};
+use crate::light_client::{
+    assert_failure, create_plain_command, read_last_line, run_command, start_node,
+};
 use crate::light_client_faults::{GENESIS_PATH, edit_genesis, start_proxy};
+
+async fn run_light_client(url: &str, trusted_root: Root, arguments: &[&str]) -> Output {
+    run_command(create_plain_command(url, trusted_root, arguments)).await
+}
 
 /// Returns a chain of version 2 that commits to its clock, which is at `current_slot`.
 pub fn create_ledger_builder(current_slot: Slot, withdrawal_delay_epochs: u64) -> ChainBuilder {
@@ -41,7 +49,7 @@ async fn root_beyond_the_trust_period_is_not_extended_whatever_the_server_claims
     .await;
     let path = format!("/cassowary/v1/light_client/rules/{}", block.root);
     let mut proof = node.get_json(&path).await;
-    proof["data"]["field_root"] = json!(cassowary_types::Root::ZERO);
+    proof["data"]["field_root"] = json!(Root::ZERO);
     let claims_version_1 = start_proxy(&node, move |actual| {
         (actual == path).then(|| axum::Json(proof.clone()).into_response())
     });
@@ -83,13 +91,13 @@ async fn root_of_version_1_ages_from_the_upgrade() {
         let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
         let root = node.extend_chain(&mut builder, (1..=170).chain(8192..8360))[31].root;
         node.archive();
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("network.toml");
-        node.config.save(&path).unwrap();
-        for arguments in
-            [["--slot=8200", "--network", path.to_str().unwrap()].as_slice(), &["--slot=8200"]]
-        {
-            let output = run_light_client(node.client.get_url(), root, arguments).await;
+        let unscheduled = NetworkConfig { schedule: Schedule::default(), ..node.config.clone() };
+        for config in [&node.config, &unscheduled] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("network.toml");
+            config.save(&path).unwrap();
+            let arguments = ["--slot=8200", "--network", path.to_str().unwrap()];
+            let output = run_light_client(node.client.get_url(), root, &arguments).await;
             match is_expired {
                 true => assert_failure(output, "the trusted checkpoint is too old"),
                 false => assert!(read_last_line(output).starts_with("verified slot=8200 ")),
@@ -104,4 +112,16 @@ async fn root_of_version_1_ages_from_the_upgrade() {
         assert_eq!((&forks["data"][2], &fork["epoch"]), (fork, &json!("256")));
         assert_eq!(fork["previous_version"], forks["data"][1]["current_version"]);
     }
+}
+
+/// The server's chain can be a fork that omits an upgrade, and its clock can hide that it is stale.
+#[tokio::test]
+async fn root_of_version_1_is_not_followed_without_the_network_file() {
+    let (node, block) = start_node(1).await;
+    let url = node.client.get_url();
+    for argument in ["--finalized-count=1", "--slot=70"] {
+        assert_failure(run_light_client(url, block.root, &[argument]).await, "give --network");
+    }
+    let output = run_light_client(url, block.root, &["--from-slot=5", "--to-slot=6"]).await;
+    assert!(read_last_line(output).starts_with("verified slot=6 "));
 }

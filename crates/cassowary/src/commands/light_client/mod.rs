@@ -69,7 +69,7 @@ pub struct Arguments {
     /// Prints one JSON object on each line.
     #[arg(long)]
     json: bool,
-    /// The network file. Without it, the servers supply the signing domain, and in chain version 1 the clock.
+    /// The network file. Without it, the servers supply the signing domain, and a root of chain version 1 is not followed.
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
     /// Follows from a root that is older than the trust period, although withdrawn validators can forge the chain.
