@@ -36,7 +36,8 @@ pub const MAX_SUBMITTED_OPERATIONS: usize = 3 * MAX_POOLED_OPERATIONS;
 pub const MAX_SUBMITTED_BYTES: usize = 6 * 1024 * 1024;
 /// Senders whose retained operations one slot compares with the head. Further ones follow in the next.
 pub const MAX_REVIEWED_SENDERS_PER_SLOT: usize = 1024;
-/// A sender's retained operations are dropped if the head refuses the next of them for this long.
+/// A sender's retained operations are dropped if the head refuses the next of them for this long, or
+/// at once near the limits.
 pub const MAX_BLOCKED_SLOTS: Slot = 512;
 /// The rate limits count an operation once for each started unit of its encoding. A transfer is one unit.
 pub const UNIT_BYTES: usize = 256;

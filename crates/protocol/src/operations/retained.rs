@@ -90,6 +90,12 @@ impl RetainedOperations {
         usage.count < max_count && usage.byte_count + operation.ssz_bytes_len() <= max_bytes
     }
 
+    /// Operations that the head refuses cost their sender nothing, so they must leave the last quarter.
+    fn is_nearly_full(&self, class: Class) -> bool {
+        let (usage, (max_count, max_bytes)) = (self.usages[class as usize], class.get_limits());
+        usage.count > max_count / 4 * 3 || usage.byte_count > max_bytes / 4 * 3
+    }
+
     /// Fails if `insert_submission` would exceed a limit.
     pub fn check_submission(&self, operation: &SignedOperation) -> Result<(), OperationRefusal> {
         let is_known =
@@ -209,7 +215,9 @@ impl RetainedOperations {
             Err(_) if nonces.is_empty() || is_superseded(head, &entry.operation) => return None,
             Err(_) => {
                 let blocked_slot = *entry.blocked_slot.get_or_insert(head.get_slot());
-                if head.get_slot() >= blocked_slot + MAX_BLOCKED_SLOTS {
+                let class = entry.class;
+                if head.get_slot() >= blocked_slot + MAX_BLOCKED_SLOTS || self.is_nearly_full(class)
+                {
                     let keys =
                         Vec::from_iter(self.iter_entries(sender, nonces.start).map(|it| *it.0));
                     keys.into_iter().for_each(|key| self.remove_entry(key));

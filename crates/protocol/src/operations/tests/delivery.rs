@@ -164,3 +164,20 @@ fn operations_of_peers_are_forwarded_at_a_bounded_rate() {
     fixture.run_jobs();
     assert_eq!(fixture.take_published().len(), FORWARDED_UNITS_PER_SLOT);
 }
+
+#[test]
+fn operations_that_cannot_be_paid_leave_room_for_further_submissions() {
+    let sender_count = (MAX_SUBMITTED_OPERATIONS / MAX_OPERATIONS_PER_ACCOUNT) as u64 + 8;
+    let mut fixture = Fixture::new(sender_count as usize + 1);
+    for account_index in 1..=sender_count {
+        let key = fixture.builder.derive_account_key(account_index);
+        let balance = fixture.chain.get_head_state().get_account(&key).unwrap().balance;
+        let amount = balance - Parameters::DEFAULT.min_account_balance - 2 * MIN_FEE;
+        for nonce in 0..MAX_OPERATIONS_PER_ACCOUNT as u64 {
+            fixture.submit(&fixture.sign_transfer(account_index, nonce, MIN_FEE)).unwrap();
+        }
+        fixture.submit(&fixture.sign_amount(account_index, 0, 2 * MIN_FEE, amount)).unwrap();
+        fixture.propose_blocks(account_index..account_index + 1);
+    }
+    assert_eq!(fixture.get_nonce(sender_count), 1);
+}
