@@ -10,11 +10,12 @@ use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
 use cassowary_protocol::history::{HistoryProgress, ReadItem, ReadOutcome, RootRequest};
 use cassowary_protocol::operations::OperationRefusal;
 use cassowary_protocol::signer::KeyList;
-use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, Readiness};
+use cassowary_protocol::{Chain, ChainEvent, ChainSnapshot, PoolContents, Readiness};
 use cassowary_storage::{ChainStore, HistoryReader, StateArchive, StorageError};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    Checkpoint, Epoch, NetworkConfig, Root, SignedOperation, Slot, Timestamp, read_system_time,
+    Checkpoint, Epoch, NetworkConfig, Root, SignedOperation, SignedVoluntaryExit, Slot, Timestamp,
+    read_system_time,
 };
 use metrics_exporter_prometheus::PrometheusHandle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -109,6 +110,9 @@ pub enum Query {
         schedule_digest: Root,
         reply: oneshot::Sender<Result<(), OperationRefusal>>,
     },
+    ListPools {
+        reply: oneshot::Sender<PoolContents>,
+    },
     /// Pools and publishes the SSZ of a valid slashing. The reply is false if the pool is full.
     SubmitSlashing {
         topic: Topic,
@@ -122,6 +126,8 @@ pub enum NodeEvent {
     Chain(Box<ChainEvent>),
     /// The SSZ of a bid or slashing that the node has accepted or made.
     Gossip(Topic, Bytes),
+    /// An exit that the node has pooled, or publishes again.
+    VoluntaryExit(Box<SignedVoluntaryExit>),
 }
 
 impl NodeEvent {

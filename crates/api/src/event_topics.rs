@@ -24,6 +24,9 @@ impl Server {
         match event {
             NodeEvent::Chain(event) => self.publish_chain_event(*event, time.as_micros() as u64),
             NodeEvent::Gossip(topic, body) => self.publish_gossip(topic, &body),
+            NodeEvent::VoluntaryExit(exit) => {
+                self.events.publish_data(EventTopic::VoluntaryExit, || exit)
+            }
         }
     }
 

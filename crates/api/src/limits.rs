@@ -117,6 +117,7 @@ pub const MAX_PENDING_QUERY_COUNT: usize = 64;
 pub const QUERY_INTERVAL_FACTOR: u32 = 50;
 pub const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(2);
 pub const MAX_FORK_CHOICE_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+pub const MAX_POOLS_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 pub const MAX_BID_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 /// How many slots after the clock's a builder may ask about.
 pub const MAX_BID_SLOT_DISTANCE: u64 = 2;

@@ -319,8 +319,8 @@ pub enum EventTopic {
     ExecutionPayloadBid,
     ProposerSlashing,
     AttesterSlashing,
-    // The chain has none of the following objects, so their streams are complete while silent.
     VoluntaryExit,
+    // The chain has none of the following objects, so their streams are complete while silent.
     BlsToExecutionChange,
     DataColumnSidecar,
 }

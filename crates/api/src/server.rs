@@ -9,6 +9,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use cassowary_network::Network;
 use cassowary_protocol::ChainSnapshot;
+use cassowary_protocol::PoolContents;
 use cassowary_protocol::history::RootRequest;
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::{
@@ -27,8 +28,8 @@ use crate::events::EventHub;
 use crate::limits::{
     MAX_BID_QUERY_INTERVAL, MAX_BID_SLOT_DISTANCE, MAX_BLOCKING_TASK_COUNT, MAX_CONNECTION_COUNT,
     MAX_DISK_TASK_COUNT, MAX_DOWNLOAD_COUNT, MAX_FORK_CHOICE_BLOCK_COUNT,
-    MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT, MAX_REQUEST_MEMORY_BYTES,
-    MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
+    MAX_FORK_CHOICE_QUERY_INTERVAL, MAX_LARGE_READ_TASK_COUNT, MAX_POOLS_QUERY_INTERVAL,
+    MAX_REQUEST_MEMORY_BYTES, MAX_SUBSCRIBER_COUNT, READ_TASK_BYTES, RESERVED_DESCRIPTOR_COUNT,
 };
 use crate::listener::accept_connections;
 use crate::memory::{Account, MemoryBudget};
@@ -64,6 +65,7 @@ pub(crate) struct Server {
     pub min_head_state_epoch: AtomicU64,
     pub bid_cache: BidCache,
     pub record_cache: RecordCache,
+    pub pools_query: PacedQuery<(), PoolContents>,
     pub fork_choice_query: PacedQuery<(), ForkChoiceDump>,
     /// One for each slot that may be asked about, so that clients of different slots share answers too.
     pub bid_parents_queries: [PacedQuery<Slot, Vec<BidParent>>; MAX_BID_SLOT_DISTANCE as usize + 1],
@@ -110,6 +112,7 @@ pub async fn serve(listener: TcpListener, context: ApiContext) {
         min_head_state_epoch: AtomicU64::new(context.start_finalized_epoch),
         bid_cache: BidCache::new(MAX_FORK_CHOICE_BLOCK_COUNT),
         record_cache: create_record_cache(),
+        pools_query: PacedQuery::new(MAX_POOLS_QUERY_INTERVAL),
         fork_choice_query: PacedQuery::new(MAX_FORK_CHOICE_QUERY_INTERVAL),
         bid_parents_queries: std::array::from_fn(|_| PacedQuery::new(MAX_BID_QUERY_INTERVAL)),
         terms_requests: TermsRequests::default(),

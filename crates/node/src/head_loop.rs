@@ -206,6 +206,7 @@ impl HeadLoop {
             Query::SubmitOperation { operation, schedule_digest, reply } => {
                 _ = reply.send(self.node.submit_operation(operation, schedule_digest, now));
             }
+            Query::ListPools { reply } => _ = reply.send(self.node.list_pools()),
             Query::SubmitSlashing { topic, body, reply } => {
                 _ = reply.send(self.node.submit_slashing(topic, body, now)?);
             }

@@ -21,4 +21,4 @@ pub use error::ProtocolError;
 pub use import::{Admission, Dependency, MAX_PENDING_BYTES};
 pub use node::{Driver, Node, ResourceUsage, check_finalized_rules};
 pub use readiness::{Readiness, StakeShare, StartOptions, WaitReason};
-pub use votes::{BidParent, GossipOutcome, Pools, Slashing, SlotDigest};
+pub use votes::{BidParent, GossipOutcome, PoolContents, Pools, Slashing, SlotDigest};

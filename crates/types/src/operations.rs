@@ -125,6 +125,16 @@ impl From<VoluntaryExit> for Operation {
     }
 }
 
+impl SignedOperation {
+    /// Returns the Beacon API's form, which only one validator's own exit without an expiry has.
+    pub fn to_voluntary_exit(&self) -> Option<SignedVoluntaryExit> {
+        let validator_index = *self.message.action.get_subjects()?.validator_indices.first()?;
+        let message = VoluntaryExit { epoch: 0, validator_index };
+        (self.message == message.into())
+            .then_some(SignedVoluntaryExit { message, signature: self.signature })
+    }
+}
+
 impl Deposit {
     /// Returns a deposit for the public key of `secret_key`, which only the account `owner` can send.
     pub fn new(

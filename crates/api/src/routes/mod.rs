@@ -11,6 +11,7 @@ mod light_client;
 mod metrics;
 mod network;
 mod node;
+mod pools;
 mod rewards;
 mod rules;
 mod seals;
@@ -113,9 +114,18 @@ pub(crate) fn build_router(server: Arc<Server>) -> Router {
         .route("/cassowary/v1/registrations/{public_key}", get(ledger::get_registration))
         .route("/cassowary/v1/supply", get(ledger::get_supply))
         .route("/cassowary/v1/operations", post(ledger::submit_operation))
-        .route("/eth/v1/beacon/pool/voluntary_exits", post(ledger::submit_voluntary_exit))
-        .route("/eth/v1/beacon/pool/proposer_slashings", post(ledger::submit_proposer_slashing))
-        .route("/eth/v2/beacon/pool/attester_slashings", post(ledger::submit_attester_slashing))
+        .route(
+            "/eth/v1/beacon/pool/voluntary_exits",
+            get(pools::get_voluntary_exits).post(ledger::submit_voluntary_exit),
+        )
+        .route(
+            "/eth/v1/beacon/pool/proposer_slashings",
+            get(pools::get_proposer_slashings).post(ledger::submit_proposer_slashing),
+        )
+        .route(
+            "/eth/v2/beacon/pool/attester_slashings",
+            get(pools::get_attester_slashings).post(ledger::submit_attester_slashing),
+        )
         .route("/eth/v1/events", get(subscribe_to_events))
         .merge(json_routes)
         .fallback(async || ApiError::NotFound("no such route".into()))

@@ -13,6 +13,7 @@ use cassowary_api::{
 use cassowary_history::HistoryAnchor;
 use cassowary_network::{Network, NetworkChannels, NetworkOptions};
 use cassowary_protocol::Chain;
+use cassowary_protocol::PoolContents;
 use cassowary_protocol::chain::ImportOutcome;
 use cassowary_protocol::history::RootRequest;
 use cassowary_protocol::operations::{Context, Operations};
@@ -284,6 +285,10 @@ impl TestNode {
                 let context = &mut Context { now: read_system_time(), commands: &mut Vec::new() };
                 let operation = (operation, schedule_digest);
                 _ = reply.send(self.operations.submit_operation(&self.chain, operation, context));
+            }
+            Query::ListPools { reply } => {
+                let voluntary_exits = self.operations.list_voluntary_exits();
+                _ = reply.send(PoolContents { voluntary_exits, ..PoolContents::default() });
             }
             Query::SubmitSlashing { reply, .. } => _ = reply.send(true),
             // It decrypts nothing, so a builder has to fall back to the plain envelope.

@@ -9,7 +9,7 @@ use cassowary_types::hash::hash_parts;
 use cassowary_types::{
     Action, Allocation, Domain, ExecutionPayloadBid, Operation, Parameters, PublicKey, Role,
     Schedule, SignatureScheme, SignedExecutionPayloadBid, SignedOperation, Subjects, Transfer,
-    TreeHash, Upgrade, read_system_time,
+    TreeHash, Upgrade, VoluntaryExit, read_system_time,
 };
 use serde_json::{Value, json};
 
@@ -63,6 +63,27 @@ async fn invalid_operation_gets_400_with_its_cause_and_never_reaches_the_pool() 
     assert_eq!(submit(&valid).await.0, 200);
     let pooled = node.operations.select_operations(builder.get_state(), builder.get_config());
     assert_eq!(pooled.to_vec(), [valid]);
+}
+
+#[tokio::test]
+async fn pool_routes_list_an_accepted_exit() {
+    let builder = create_ledger_builder();
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let message = VoluntaryExit { epoch: 0, validator_index: 3 };
+    let keys = [&derive_secret_key(SEED, 3)];
+    let signature = Operation::from(message).sign(keys, 0, builder.get_config()).signature;
+    let (exit, client) =
+        (json!({ "message": message, "signature": signature }), node.client.clone());
+    let url = format!("{}/eth/v1/beacon/pool/voluntary_exits", client.get_url());
+    assert_eq!(tokio::join!(post_json(url, exit.clone()), node.answer_query()).0.0, 200);
+    for (path, expected) in [
+        ("/eth/v1/beacon/pool/voluntary_exits", json!({ "data": [exit] })),
+        ("/eth/v1/beacon/pool/proposer_slashings", json!({ "data": [] })),
+        ("/eth/v2/beacon/pool/attester_slashings", json!({ "version": "cassowary", "data": [] })),
+    ] {
+        let (bytes, ()) = tokio::join!(client.get_bytes(path), node.answer_query());
+        assert_eq!(serde_json::from_slice::<Value>(&bytes.unwrap()).unwrap(), expected);
+    }
 }
 
 /// The clock has just passed the upgrade to version 2, and the head is the genesis block.

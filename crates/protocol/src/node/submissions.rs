@@ -7,11 +7,15 @@ use cassowary_types::p2p::Topic;
 use cassowary_types::{Root, SignedOperation, Timestamp};
 
 use super::Node;
-use crate::ProtocolError;
 use crate::import::{Admission, Context, Importer};
 use crate::operations::OperationRefusal;
+use crate::{PoolContents, ProtocolError};
 
 impl Node {
+    pub fn list_pools(&self) -> PoolContents {
+        self.importer.pools.list_contents()
+    }
+
     /// Pools and publishes `operation`, which has passed `admit_operation` for a state whose schedule
     /// digest is `schedule_digest`.
     pub fn submit_operation(

@@ -20,7 +20,7 @@ use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::p2p::{NetworkCommand, Offense, PeerId, Topic};
 use cassowary_types::{
     Encode, Epoch, NetworkConfig, OperationList, Root, SignedBeaconBlock, SignedOperation,
-    Timestamp, get_epoch,
+    SignedVoluntaryExit, Timestamp, get_epoch,
 };
 
 use self::limits::*;
@@ -263,6 +263,14 @@ impl Operations {
         }
         metrics::gauge!("cassowary_pool_operation_bytes").set(self.pool.get_byte_count() as f64);
         Ok(())
+    }
+
+    pub fn list_voluntary_exits(&self) -> Vec<SignedVoluntaryExit> {
+        self.pool
+            .list_candidates()
+            .into_iter()
+            .filter_map(SignedOperation::to_voluntary_exit)
+            .collect()
     }
 
     /// Returns the operations of a block whose parent's post-state, advanced to its slot, is `state`.

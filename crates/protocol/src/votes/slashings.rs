@@ -7,7 +7,8 @@ use cassowary_state::{
 };
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    AttesterSlashing, Decode, Encode, Epoch, NetworkConfig, ProposerSlashing, Root, get_epoch,
+    AttesterSlashing, Decode, Encode, Epoch, NetworkConfig, ProposerSlashing, Root,
+    SignedVoluntaryExit, get_epoch,
 };
 
 use super::Pools;
@@ -105,7 +106,23 @@ impl<T> Default for SlashingPool<T> {
     }
 }
 
+/// What the Beacon API's pool routes list.
+#[derive(Debug, Default)]
+pub struct PoolContents {
+    pub voluntary_exits: Vec<SignedVoluntaryExit>,
+    pub proposer_slashings: Vec<ProposerSlashing>,
+    pub attester_slashings: Vec<AttesterSlashing>,
+}
+
 impl Pools {
+    pub(crate) fn list_contents(&self) -> PoolContents {
+        PoolContents {
+            voluntary_exits: self.operations.list_voluntary_exits(),
+            proposer_slashings: self.proposer_slashings.iter().cloned().collect(),
+            attester_slashings: self.attester_slashings.iter().cloned().collect(),
+        }
+    }
+
     /// Returns whether the slashing `body` of `topic` names an offender that has no pooled evidence.
     pub(crate) fn needs_slashing(&self, chain: &Chain, topic: Topic, body: &[u8]) -> bool {
         match topic {
