@@ -4,14 +4,15 @@
 
 **Cause.** A matching marker of any age lifted the fence.
 
-**Fix.** It [expires](../evidence-age.md#when-a-marker-expires) after four slots, unless other validators confirm it. The node is then fenced as after a reboot. A separate signer knows no weights, so a recent block in its nodes' heads confirms its marker.
+**Fix.** It [expires](../evidence-age.md#when-a-marker-expires) after four slots, also in a pause. The node is then fenced as after a reboot, but without the bounds on sources and finality if other validators confirm the marker. A separate signer asks for a third of the seats in its nodes' recent blocks.
 
-**Cost.** A node that returns without a third of the stake beside it waits four more slots and is fenced. So is a network that returns from an outage with under two thirds, which then needs `keys accept-copy`.
+**Cost.** A stop of over four slots loses its votes, and those of the epoch in which it ends if that is a later one or finality stalls. A node that returns without a third of the stake beside it waits four more slots and is fenced. So is a network that returns from an outage with under two thirds, which then needs `keys accept-copy`.
 
-**What stays open.** A quorum or a running majority can lack the copy's last justification, as in [K1](K1-restored-majority.md). A node with two thirds of the stake is its own quorum, and has to resume after a power loss.
+**What stays open.** A quorum or a running third can lack the copy's last justification, as in [K1](K1-restored-majority.md). A node with two thirds of the stake is its own quorum, and has to resume after a power loss.
 `touch` closes both: `original_whose_copy_has_run_elsewhere_equals_a_long_stop`.
 
-**Tests.** `cut_off_originals_with_a_majority_are_silent_until_they_have_the_chain_of_their_copies`, `long_stop_in_a_stall_sets_no_fence_beside_running_validators`, `a_long_stop_sets_a_fence_unless_other_validators_have_extended_the_chain`.
+**Tests.** `cut_off_originals_with_a_majority_are_silent_until_they_have_the_chain_of_their_copies`, `originals_do_not_confirm_each_other_beside_a_running_minority`, `original_beside_the_network_repeats_no_vote_of_its_cut_off_copy`, `stop_in_a_stall_needs_no_confirmation_until_the_second_epoch_after_it`,
+`a_long_stop_sets_a_fence_unless_other_validators_have_extended_the_chain`.
 
 ## Until release 0.5.3
 

@@ -8,6 +8,7 @@ use super::fence::{Quorum, get_max_finalized_epoch, get_source_epoch, predict_fi
 use super::limits::{ISOLATION_SLOTS, get_max_clock_offset_slots};
 use super::majority::RecentMajority;
 use super::restart::find_base_root;
+use super::wait::CopyRisk;
 use super::{Phase, Readiness, ReadinessMachine, WaitReason};
 use crate::chain::Chain;
 use crate::duties::{FenceEvidence, SigningPermit};
@@ -30,19 +31,19 @@ pub struct Answered {
 
 impl ReadinessMachine {
     /// Records the fence of the node's reports unless both records are current, after a wait since `start_slot`.
-    /// With `is_marker_void`, matching markers do not show that.
     pub(super) fn record_answer(
         &mut self,
         chain: &Chain,
         keys: &SlashingProtection,
         (start_slot, last_lost_slot): (Slot, Slot),
-        is_marker_void: bool,
+        (has_lost_data, copy_risk): (bool, CopyRisk),
     ) -> Result<Answered, StorageError> {
         let (config, head) = (chain.get_config(), chain.get_head());
         let last_lost_slot = Some(last_lost_slot).filter(|_| !self.is_launch || start_slot > 0);
         let last_current = self.record.get_last_current();
-        let needs_fence =
-            is_marker_void || last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
+        let needs_fence = has_lost_data
+            || copy_risk == CopyRisk::Sources
+            || last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
         let last_current = last_current.filter(|_| self.record.is_current() && !needs_fence);
         let has_reported = self.record.get_finality_floor().is_some();
         // Both records are in one directory, so a sign of a copy on either holds for the reports.
@@ -69,6 +70,7 @@ impl ReadinessMachine {
             permit: SigningPermit {
                 last_lost_slot,
                 needs_fence,
+                needs_slot_fence: copy_risk == CopyRisk::Slots,
                 first_missed_slot: last_current.map(|last| last.slot),
                 answer_slot: self.get_clock_slot(chain),
             },
@@ -144,7 +146,7 @@ impl ReadinessMachine {
         // The old clocks and head in the marker are what makes a later start repeat that fence.
         let are_keys_fenced =
             keys.is_empty() || Some(keys.get_first_unfenced_slot()) > permit.last_lost_slot;
-        if !permit.needs_fence || are_keys_fenced {
+        if !(permit.needs_fence || permit.needs_slot_fence) || are_keys_fenced {
             self.update_marker(chain, permit, is_new_slot)?;
         }
         Ok(Some((permit, evidence)))

@@ -3,6 +3,8 @@
 //! One key can sign a block for any slot. A block's sync aggregate, however, signs its parent's
 //! root, so a majority of it proves that the parent's slot has begun on honest clocks.
 
+use std::sync::Arc;
+
 use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 use cassowary_types::{
     Decode, Domain, Root, SignedBeaconBlock, Slot, Timestamp, TreeHash, iter_set_bits,
@@ -82,14 +84,18 @@ fn find_signed_slot(chain: &Chain, block: &SignedBeaconBlock) -> Option<Slot> {
     parent.map(|parent| parent.header.slot)
 }
 
+/// Yields the stored blocks of the head's chain, newest first.
+pub fn iter_head_blocks(chain: &Chain) -> impl Iterator<Item = Arc<SignedBeaconBlock>> {
+    let read_block = |root| chain.get_store().read_block(root).ok().flatten();
+    std::iter::successors(read_block(chain.get_head().root), move |block| {
+        read_block(block.message.parent_root)
+    })
+}
+
 /// Returns the newest slot that a majority of the sync committee has signed, among the last epoch's
 /// worth of blocks of the head's chain.
 pub fn find_stored_majority_slot(chain: &Chain) -> Option<Slot> {
-    let read_block = |root| chain.get_store().read_block(root).ok().flatten();
-    let newest_first = std::iter::successors(read_block(chain.get_head().root), |block| {
-        read_block(block.message.parent_root)
-    });
-    let mut newest_first = newest_first.take(SLOTS_PER_EPOCH as usize);
+    let mut newest_first = iter_head_blocks(chain).take(SLOTS_PER_EPOCH as usize);
     newest_first.find(|block| has_sync_majority(block))?;
     Some(newest_first.next()?.message.slot)
 }

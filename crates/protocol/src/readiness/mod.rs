@@ -31,7 +31,7 @@ pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
 pub(crate) use self::majority::RecentMajority;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-pub(crate) use self::restart::{Clocks, is_chain_running};
+pub(crate) use self::restart::{Clocks, count_running_seats};
 use self::wait::{Wait, WaitInputs};
 use crate::chain::Chain;
 use crate::duties::{FenceEvidence, SigningPermit};
@@ -310,8 +310,8 @@ impl ReadinessMachine {
                 return Ok(None);
             }
             let slots = wait.get_slots(self.is_launch);
-            let is_marker_void = wait.has_lost_data(chain) || wait.is_marker_expired();
-            let answered = self.record_answer(chain, keys, slots, is_marker_void)?;
+            let losses = (wait.has_lost_data(chain), wait.get_copy_risk());
+            let answered = self.record_answer(chain, keys, slots, losses)?;
             self.phase = Phase::Answered(answered.into());
             if let Readiness::Waiting { stake: shown_stake, .. } = &mut self.readiness {
                 *shown_stake = stake;

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use cassowary_storage::LastCurrent;
-use cassowary_types::{Head, NetworkConfig, Root, Slot, Timestamp, get_start_slot};
+use cassowary_storage::{LastCurrent, get_max_source_epoch};
+use cassowary_types::{
+    Epoch, Head, NetworkConfig, Root, Slot, Timestamp, get_epoch, get_start_slot,
+};
 
 use super::limits::{
-    MAX_BLOCK_GAP_SLOTS, MAX_UNSYNCED_SLOTS, get_max_call_gap, get_recent_slot_count,
+    MAX_BLOCK_GAP_SLOTS, MAX_CLOCK_LEAD_SLOTS, MAX_UNSYNCED_SLOTS, get_max_call_gap,
+    get_recent_slot_count,
 };
 use crate::chain::Chain;
 
@@ -54,10 +57,26 @@ impl Clocks {
         self.system_time > previous.system_time + elapsed + config.get_slot_duration() / 2
     }
 
-    /// Returns whether either clock puts `last` before the recent slots.
+    fn get_later_slot(self, config: &NetworkConfig, last: LastCurrent) -> Slot {
+        config.get_slot_at(self.system_time).max(self.extrapolate_slot(config, last))
+    }
+
+    /// Returns whether either clock puts `last` before the recent slots, so that a copy of the node can have signed since.
     pub fn has_outlived(self, config: &NetworkConfig, last: LastCurrent) -> bool {
-        let slot = config.get_slot_at(self.system_time).max(self.extrapolate_slot(config, last));
-        slot >= last.slot + get_recent_slot_count(config)
+        self.get_later_slot(config, last) >= last.slot + get_recent_slot_count(config)
+    }
+
+    /// Returns whether the votes of such a copy can have raised its source. They do so in the epoch after their target. A
+    /// copy votes in the epoch of `last` only if the chain, which now justifies `justified_epoch`, was finalizing.
+    pub fn allows_higher_source(
+        self,
+        config: &NetworkConfig,
+        last: LastCurrent,
+        justified_epoch: Epoch,
+    ) -> bool {
+        let was_stalled = justified_epoch < get_max_source_epoch(last.slot);
+        let epoch = get_epoch(self.get_later_slot(config, last) + MAX_CLOCK_LEAD_SLOTS);
+        epoch > get_epoch(last.slot) + Epoch::from(was_stalled)
     }
 
     /// Returns whether the system clock has lost over half a slot to the boot clock since `last`.
@@ -72,8 +91,8 @@ impl Clocks {
 
     /// Returns the later slot of the two clocks, if both put `last` in the recent slots.
     pub fn find_quick_start_slot(self, config: &NetworkConfig, last: LastCurrent) -> Option<Slot> {
-        let clock_slot = config.get_slot_at(self.system_time);
-        let slot = clock_slot.max(self.extrapolate_slot(config, last));
+        let (clock_slot, slot) =
+            (config.get_slot_at(self.system_time), self.get_later_slot(config, last));
         let is_recent = last.slot <= clock_slot && !self.has_outlived(config, last);
         (is_recent && !self.has_jumped(config, last)).then_some(slot)
     }
@@ -83,9 +102,17 @@ pub fn has_last_head(chain: &Chain, last: LastCurrent) -> bool {
     chain.get_head().slot > last.slot || chain.is_connected(last.head_root)
 }
 
-/// Returns whether a head of `head_slot` shows that other validators have built blocks from `last` until `start_slot`.
-pub fn is_chain_running(last: LastCurrent, head_slot: Slot, start_slot: Slot) -> bool {
-    head_slot > last.slot && head_slot + MAX_BLOCK_GAP_SLOTS >= start_slot
+/// Returns the most sync seats in the recent `blocks` of a chain, newest first, each a slot and its number of seats. They estimate the
+/// stake that has gone on signing from `last` until `start_slot`, which excludes every node that is only returning.
+pub fn count_running_seats(
+    blocks: impl IntoIterator<Item = (Slot, usize)>,
+    last: LastCurrent,
+    start_slot: Slot,
+) -> usize {
+    // The block after `last` has the seats of the node's own last signatures.
+    let first_slot = start_slot.saturating_sub(MAX_BLOCK_GAP_SLOTS).max(last.slot + 2);
+    let blocks = blocks.into_iter().take_while(|(slot, _)| *slot >= first_slot);
+    blocks.take(MAX_BLOCK_GAP_SLOTS as usize).map(|(_, seat_count)| seat_count).max().unwrap_or(0)
 }
 
 /// Returns the `LastCurrent::base_root` of the head.

@@ -1,13 +1,15 @@
 //! One wait for an answer: from a start, a pause or a clock jump until the node holds the chain of a majority.
 
 use cassowary_storage::{LastCurrent, SlashingProtection};
+use cassowary_types::constants::SYNC_COMMITTEE_SIZE;
 use cassowary_types::{Checkpoint, Root, Slot, Timestamp};
 
 use super::challenge::{Challenge, ChallengeRelay};
 use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::fence::{get_head_justified_epoch, get_max_finalized_epoch, predict_finalized_epoch};
+use super::future_chain::iter_head_blocks;
 use super::limits::*;
-use super::restart::{Clocks, has_last_head, is_chain_running, is_data_old};
+use super::restart::{Clocks, count_running_seats, has_last_head, is_data_old};
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
 use crate::sync::Sync;
@@ -43,6 +45,16 @@ pub struct WaitInputs<'a> {
     pub is_evidence_waived: bool,
 }
 
+/// What a copy of the directories, which leaves their markers unchanged, can have done elsewhere during a stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CopyRisk {
+    None,
+    /// It can have signed in the slots of the stop, on a fork that the node does not know.
+    Slots,
+    /// It can also have used a higher source, and reported higher finality.
+    Sources,
+}
+
 /// What shows that a signature is from after the start.
 #[derive(Debug)]
 enum Freshness {
@@ -74,10 +86,8 @@ pub struct Wait {
     is_quick: bool,
     /// Whether `is_data_old` held at the start.
     was_data_old: bool,
-    /// Whether `last_current` is so old that a copy of the directories can have run elsewhere since, and no other
-    /// validators have shown what that copy can have seen.
-    is_marker_expired: bool,
-    /// Since when the answer has lacked only those validators.
+    copy_risk: CopyRisk,
+    /// Since when the answer has lacked only the validators of `confirms_marker`.
     majority_time: Option<Timestamp>,
     /// The number of own keys in `evidence`. A deposit's key gets its index once the chain lists it.
     own_key_count: Option<usize>,
@@ -110,8 +120,12 @@ impl Wait {
             last_current,
             is_quick,
             was_data_old: last_current.is_some_and(|last| is_data_old(chain, last)),
-            is_marker_expired: last_current
-                .is_some_and(|last| start_clocks.has_outlived(chain.get_config(), last)),
+            copy_risk: match last_current {
+                Some(last) if start_clocks.has_outlived(chain.get_config(), last) => {
+                    CopyRisk::Sources
+                }
+                _ => CopyRisk::None,
+            },
             majority_time: None,
             own_key_count: None,
             evidence: Evidence::default(),
@@ -140,25 +154,37 @@ impl Wait {
         self.was_data_old && self.last_current.is_some_and(|last| is_data_old(chain, last))
     }
 
-    pub fn is_marker_expired(&self) -> bool {
-        self.is_marker_expired
+    /// Returns what a copy of the node can have done during its stop, as far as the answer shows.
+    pub fn get_copy_risk(&self) -> CopyRisk {
+        self.copy_risk
     }
 
-    /// Returns whether the signers stand for a network that would hold the chain of a copy of this node. The node's own
-    /// keys cannot show that. Other returning nodes cannot either, unless they are a quorum.
+    /// Returns whether a copy of the node can have no higher source than its chain. Any justification that the copy has
+    /// seen needs a member of each other third of the stake. A node that is only returning can lack it just as this one.
     fn confirms_marker(&self, chain: &Chain, keys: &SlashingProtection) -> bool {
+        let Some(last) = self.last_current else { return true };
+        let justified_epoch = get_head_justified_epoch(chain);
+        if !self.start_clocks.allows_higher_source(chain.get_config(), last, justified_epoch) {
+            return true;
+        }
         let stake = self.get_stake();
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
-        let is_running = |last| is_chain_running(last, chain.get_head().slot, self.start_slot);
+        let blocks = iter_head_blocks(chain).map(|block| {
+            let seats = &block.message.body.sync_aggregate.sync_committee_bits;
+            (block.message.slot, seats.num_set_bits())
+        });
+        let seat_count = count_running_seats(blocks, last, self.start_slot);
+        let running_stake = stake.total / SYNC_COMMITTEE_SIZE as u64 * seat_count as u64;
+        let threshold = (stake.total / 3).min(foreign.total / 2);
         foreign.total == 0
-            || (foreign.seen > (stake.total / 3).min(foreign.total / 2)
-                && (self.last_current.is_some_and(is_running) || stake.is_quorum()))
+            || running_stake > threshold
+            || (stake.is_quorum() && foreign.seen > threshold)
     }
 
     /// Returns whether a node with a majority's signatures still waits for those that confirm its expired marker.
     fn awaits_confirmation(&mut self, chain: &Chain, inputs: &WaitInputs) -> bool {
-        if !self.is_marker_expired || self.confirms_marker(chain, inputs.keys) {
-            self.is_marker_expired = false;
+        if self.copy_risk < CopyRisk::Sources || self.confirms_marker(chain, inputs.keys) {
+            self.copy_risk = self.copy_risk.min(CopyRisk::Slots);
             return false;
         }
         let (config, now) = (chain.get_config(), inputs.clocks.system_time);
@@ -252,9 +278,12 @@ impl Wait {
             return Some(WaitReason::ClockMismatch { offset_slots });
         }
         let majority_slot = self.evidence.find_majority_slot();
-        let has_marker = inputs.is_record_current || inputs.keys.is_current();
-        self.is_marker_expired &=
-            has_marker && majority_slot.is_none() && !inputs.is_evidence_waived;
+        if !inputs.is_record_current && !inputs.keys.is_current() {
+            // Both records get the whole fence anyway.
+            self.copy_risk = CopyRisk::None;
+        } else if majority_slot.is_some() || inputs.is_evidence_waived {
+            self.copy_risk = self.copy_risk.min(CopyRisk::Slots);
+        }
         if !majority_slot.is_some_and(|slot| self.is_at_tip(chain, sync, slot))
             || self.lacks_claimed_finality(chain, sync)
         {

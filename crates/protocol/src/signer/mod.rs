@@ -52,6 +52,8 @@ pub struct SigningPermit {
     pub last_lost_slot: Option<Slot>,
     /// Whether the record can have been rolled back although its marker matches.
     pub needs_fence: bool,
+    /// Whether a copy of the record can have signed up to `last_lost_slot`, although with no higher source.
+    pub needs_slot_fence: bool,
     /// The first slot whose votes the downtime can have prevented, if the marker shows it.
     pub first_missed_slot: Option<Slot>,
     /// The clock's slot at the answer.
@@ -165,6 +167,8 @@ impl Signer {
     fn commit_fence(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
         if !self.keys.is_current() || permit.needs_fence {
             self.keys.commit_fence(permit.last_lost_slot)?;
+        } else if permit.needs_slot_fence {
+            self.keys.commit_slot_fence(permit.last_lost_slot)?;
         }
         Ok(())
     }

@@ -229,7 +229,8 @@ pub fn clock_that_is_hours_ahead_signs_nothing_and_locks_no_validator_out() {
     network.run_slots(4);
     assert_silent(&network, 0, "evidence");
     network.hosts[..2].iter_mut().for_each(|host| host.clock_offset_slots = 0);
-    network.run_slots(10);
+    // The wait has crossed into the next epoch, which the fence of a long stop takes.
+    network.run_slots(36);
     assert!(has_voted(&network, 0));
 }
 

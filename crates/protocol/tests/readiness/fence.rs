@@ -116,8 +116,9 @@ fn fence_outlasts_a_restart_whose_marker_matches() {
 }
 
 #[test]
-pub fn restart_loses_no_vote_and_a_reboot_only_those_of_its_downtime_and_two_slots() {
-    for (is_rebooted, down_slots) in [(false, 1), (false, 8), (true, 8)] {
+pub fn restart_loses_no_vote_and_a_reboot_or_a_long_stop_only_those_of_its_downtime_and_two_slots()
+{
+    for (is_rebooted, down_slots) in [(false, 1), (false, 3), (false, 8), (true, 8)] {
         let mut network = Network::new(&EQUAL_STAKES);
         network.run_slots(130);
         (0..5).for_each(|index| network.stop_node(index));
@@ -126,7 +127,8 @@ pub fn restart_loses_no_vote_and_a_reboot_only_those_of_its_downtime_and_two_slo
         (0..5).for_each(|index| network.start_node(index));
         network.run_slots(14 - down_slots);
         // The answer's slot is the one after the start.
-        let first_slot = if is_rebooted { 133 + down_slots + u64::from(has_nonces()) } else { 131 };
+        let is_fenced = is_rebooted || down_slots >= 4;
+        let first_slot = if is_fenced { 133 + down_slots + u64::from(has_nonces()) } else { 131 };
         assert_eq!(list_vote_slots(&network, 0, 131), Vec::from_iter(first_slot..=144));
     }
 }
@@ -181,11 +183,11 @@ fn votes_of_a_downtime_are_cast_only_for_a_chain_with_a_later_block() {
     let mut network = Network::new(&[60, 40]);
     network.run_slots(10);
     (0..2).for_each(|index| network.stop_node(index));
-    network.run_slots(8);
+    network.run_slots(3);
     let vote_count = network.hosts[0].votes.len();
     (0..2).for_each(|index| network.start_node(index));
     while network.get_node(0).get_chain().get_head().slot <= 10 {
-        assert!(network.hosts[0].votes[vote_count..].iter().all(|(data, _)| data.slot >= 18));
+        assert!(network.hosts[0].votes[vote_count..].iter().all(|(data, _)| data.slot >= 13));
         network.run_steps(1);
     }
     network.run_steps(1);

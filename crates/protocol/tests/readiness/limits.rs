@@ -79,7 +79,7 @@ fn original_whose_copy_has_run_elsewhere_equals_a_long_stop() {
         network.run_slots(130);
         let directories = network.hosts[0].directories.clone();
         start_recording(&mut network, 0, directories);
-        network.run_slots(8);
+        network.run_slots(32);
         network
     });
     assert_equal_inputs((&stopped, 0), (&replaced, 0));

@@ -5,24 +5,34 @@ use cassowary_storage::Disk;
 use crate::network::Network;
 use crate::{assert_silent, get_finalized_epoch, get_first_report, has_voted};
 
-/// Moves the first `moved_count` hosts in slot 88 to as many last ones, and stops those copies in slot 200. Each
-/// original takes over its copy's votes, so that the harness fails on a conflict with them.
-fn run_copies(stake_percentages: &[u64], moved_count: usize) -> Network {
-    let mut network = Network::new(stake_percentages);
-    let hosts = Vec::from_iter((0..moved_count).zip(stake_percentages.len() - moved_count..));
-    network.run_slots(88);
-    for &(original, copy) in &hosts {
-        network.stop_node(original);
-        network.hosts[copy].keys = network.hosts[original].keys.clone();
-        network.reboot_node(copy, network.copy_directories(original));
-    }
+fn move_host(network: &mut Network, original: usize, copy: usize) {
+    network.stop_node(original);
+    network.hosts[copy].keys = network.hosts[original].keys.clone();
+    network.reboot_node(copy, network.copy_directories(original));
+}
+
+/// The original takes over the votes of its copy, so that the harness fails on a conflict with them.
+fn stop_copy(network: &mut Network, original: usize, copy: usize) {
+    network.stop_node(copy);
+    let votes = std::mem::take(&mut network.hosts[copy].votes);
+    network.hosts[original].votes.extend(votes);
+}
+
+/// Moves the first `moved_count` hosts in slot 88 to as many last ones, and stops those copies in slot 200.
+fn run_copies_in(network: &mut Network, moved_count: usize) {
+    let hosts = Vec::from_iter((0..moved_count).zip(network.hosts.len() - moved_count..));
+    network.run_slots(88 - network.get_slot());
+    hosts.iter().for_each(|&(original, copy)| move_host(network, original, copy));
     network.run_slots(112);
     for (original, copy) in hosts {
-        assert_eq!(get_finalized_epoch(&network, copy), 4);
-        network.stop_node(copy);
-        let votes = std::mem::take(&mut network.hosts[copy].votes);
-        network.hosts[original].votes.extend(votes);
+        assert_eq!(get_finalized_epoch(network, copy), 4);
+        stop_copy(network, original, copy);
     }
+}
+
+fn run_copies(stake_percentages: &[u64], moved_count: usize) -> Network {
+    let mut network = Network::new(stake_percentages);
+    run_copies_in(&mut network, moved_count);
     network
 }
 
@@ -53,15 +63,62 @@ fn original_beside_the_network_repeats_no_vote_of_its_copy() {
 }
 
 #[test]
+fn originals_do_not_confirm_each_other_beside_a_running_minority() {
+    let mut network = Network::new(&[20, 20, 20, 40, 0, 0]);
+    network.run_slots(80);
+    network.hosts[2].side = 1;
+    run_copies_in(&mut network, 2);
+    for index in 0..2 {
+        network.hosts[index].side = 1;
+        network.start_node(index);
+    }
+    network.run_slots(48);
+    (0..2).for_each(|index| assert_silent(&network, index, "fence"));
+}
+
+/// The copy's last votes are on a fork. After the longer partition, that fork also has other committees.
+#[test]
+fn original_beside_the_network_repeats_no_vote_of_its_cut_off_copy() {
+    for partition_slots in [12, 108] {
+        let mut network = Network::new(&[20, 80, 0]);
+        network.run_slots(88);
+        move_host(&mut network, 0, 2);
+        network.run_slots(40);
+        network.hosts[2].side = 1;
+        network.run_slots(partition_slots);
+        stop_copy(&mut network, 0, 2);
+        network.start_node(0);
+        network.run_slots(48);
+        assert!(has_voted(&network, 0));
+    }
+}
+
+/// A copy that starts in a stall votes from the next epoch, so it can have no higher source before the one after.
+#[test]
+fn stop_in_a_stall_needs_no_confirmation_until_the_second_epoch_after_it() {
+    for (stop_slots, expected) in [(40, "current"), (64, "fence")] {
+        let mut network = Network::new(&[30, 30, 40]);
+        network.run_slots(100);
+        network.stop_node(2);
+        network.run_slots(96);
+        network.stop_node(0);
+        network.run_slots(stop_slots);
+        network.start_node(0);
+        network.run_slots(12);
+        assert_eq!(network.get_state_name(0), expected);
+    }
+}
+
+#[test]
 fn long_stop_in_a_stall_sets_no_fence_beside_running_validators() {
-    for stake_percentages in [[5, 55, 40], [30, 35, 35]] {
+    for stake_percentages in [[5, 55, 40], [25, 40, 35]] {
         let mut network = Network::new(&stake_percentages);
         network.run_slots(100);
         [0, 2].into_iter().for_each(|index| network.stop_node(index));
         network.run_slots(100);
         network.start_node(0);
-        network.run_slots(10);
-        assert!(get_first_report(&network, 0).0 >= 200 && has_voted(&network, 0));
+        network.run_slots(40);
+        assert!(get_first_report(&network, 0).0 < 210 && has_voted(&network, 0));
     }
 }
 

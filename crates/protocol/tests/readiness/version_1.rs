@@ -30,7 +30,7 @@ repeat_tests! {
     copies::node_without_keys_takes_no_old_votes_for_evidence_after_a_reboot_on_a_shared_slow_clock,
     copies::starting_node_awaits_finality_that_is_proven_off_the_head_chain,
     copies::new_network_starts_from_keys_without_records,
-    fence::restart_loses_no_vote_and_a_reboot_only_those_of_its_downtime_and_two_slots,
+    fence::restart_loses_no_vote_and_a_reboot_or_a_long_stop_only_those_of_its_downtime_and_two_slots,
     fence::network_resumes_after_a_power_loss_once_two_thirds_of_the_stake_are_back,
     lost_data::node_that_lost_its_data_neither_votes_nor_reports_on_a_stale_chain,
     root::stale_peers_that_report_a_head_are_no_evidence,

@@ -259,6 +259,13 @@ impl SlashingProtection {
     pub fn commit_fence(&mut self, last_lost_slot: Option<Slot>) -> Result<(), StorageError> {
         if let Some(slot) = last_lost_slot {
             self.update_groups(|bounds| raise_source_fence(bounds, slot));
+        }
+        self.commit_slot_fence(last_lost_slot)
+    }
+
+    /// Like `commit_fence`, without the bound on sources.
+    pub fn commit_slot_fence(&mut self, last_lost_slot: Option<Slot>) -> Result<(), StorageError> {
+        if let Some(slot) = last_lost_slot {
             let (record, epoch) = (&mut self.store.record, get_epoch(slot));
             // With fixed committees, a key whose one slot is after `slot` has not voted in the epoch.
             let first_epoch = epoch + u64::from(record.fixed_epoch != epoch);

@@ -5,8 +5,9 @@ use std::time::Duration;
 use cassowary_links::AccessLink;
 
 use super::builder::LARGE_PAYLOAD_SLOT_COUNT;
-use super::fixture::FixtureKind;
-use super::scenario::{Crash, Fault, HostSet, Role, Scenario};
+use super::fixture::{Fixture, FixtureKind};
+use super::generator::{HOUR_MS, generate_scenario};
+use super::scenario::{Crash, Directory, Fault, HostSet, Role, Scenario};
 use super::signer::{SignerFault, SignerSetup};
 use super::simulation::Simulation;
 use super::{Counters, Family, SLOT_DURATION, run_seed};
@@ -67,6 +68,36 @@ fn restart_on_a_fast_clock_that_is_soon_corrected_is_checked_as_a_quick_restart(
         let report = Simulation::new(&scenario, seed).unwrap().run_to_end();
         assert_eq!(report.violation, None, "seed {seed}");
     }
+}
+
+/// Host 1 loses both directories after the upgrade, when genesis has expired. Host 2 restarts five hours ahead.
+#[test]
+fn starts_beyond_the_trust_period_need_a_recent_checkpoint_or_a_right_clock() {
+    let get_time = |slot| SLOT_DURATION.mul_f64(slot);
+    let wipe = Crash {
+        data: Directory::Empty,
+        keys: Directory::Empty,
+        is_power_loss: true,
+        ..Crash::EXIT
+    };
+    let validator_count = Fixture::get_shared(FixtureKind::Staking).validator_count as u32;
+    let scenario = Scenario {
+        roles: [0..validator_count, 0..0, 0..0].map(|it| Role::Validator(it.collect())).into(),
+        faults: vec![
+            (get_time(70.3), Fault::Crash(1, wipe)),
+            (get_time(70.3), Fault::Crash(2, Crash::EXIT)),
+            (get_time(70.3), Fault::Clock { host: 2, offset_ms: 5 * HOUR_MS }),
+            (get_time(74.5), Fault::Clock { host: 2, offset_ms: 0 }),
+        ],
+        fault_slot_count: 76,
+        boot_node_count: 3,
+        has_builder: false,
+        ..generate_scenario(Family::Staking, 0)
+    };
+    let report = Simulation::new(&scenario, 0).unwrap().run_to_end();
+    assert_eq!(report.violation, None);
+    assert_eq!(report.counters.get_count("expired_starts"), 1);
+    assert!(report.counters.get_count("expired_starts_on_fast_clocks") > 0);
 }
 
 /// Returns the violation of a run with 12 slots of 10 MiB payloads, which is 7 Mbit/s. The last host has no

@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 
 use cassowary_storage::{LastCurrent, NodeRecord, SlashingProtection, StorageError};
+use cassowary_types::constants::SYNC_COMMITTEE_SIZE;
 use cassowary_types::{Epoch, NetworkConfig, Slot, Timestamp, get_epoch};
 
 use super::SignerService;
 use super::sessions::{Session, Voters, count_nodes};
 use crate::readiness::limits::{MAX_CLOCK_LEAD_SLOTS, get_max_call_gap};
-use crate::readiness::{Clocks, awaits_quorum, is_chain_running};
+use crate::readiness::{Clocks, awaits_quorum, count_running_seats};
 use crate::signer::{FenceEvidence, NotSigningReason, SigningPermit};
 
 /// After a start, the nodes get this many twelfths of a slot to connect, so that the first is not a majority.
@@ -23,7 +24,7 @@ pub struct PermitState {
     start_time: Timestamp,
     /// Whether that was before genesis, and nothing has been signed.
     is_launch: bool,
-    /// Until the first permit: a matching marker so old that a copy of the directory can have run elsewhere since.
+    /// From a start or a pause to the next permit: a matching marker so old that a copy of the directory can have run elsewhere since.
     expired_marker: Option<LastCurrent>,
     /// Whether the fence has no other cause than `expired_marker`.
     is_fenced_by_age: bool,
@@ -36,6 +37,17 @@ pub struct PermitState {
     pub is_clock_disputed: bool,
 }
 
+fn find_expired_marker(
+    config: &NetworkConfig,
+    node_record: &NodeRecord,
+    keys: &SlashingProtection,
+    now: Timestamp,
+) -> Option<LastCurrent> {
+    let clocks = Clocks { system_time: now, boot_time: node_record.read_boot_time() };
+    let last_current = keys.get_last_current().or(node_record.get_last_current());
+    last_current.filter(|last| keys.is_current() && clocks.has_outlived(config, *last))
+}
+
 impl PermitState {
     pub fn new(
         config: &NetworkConfig,
@@ -43,11 +55,8 @@ impl PermitState {
         keys: &SlashingProtection,
         now: Timestamp,
     ) -> Self {
-        let clocks = Clocks { system_time: now, boot_time: node_record.read_boot_time() };
-        let last_current = keys.get_last_current().or(node_record.get_last_current());
         Self {
-            expired_marker: last_current
-                .filter(|last| keys.is_current() && clocks.has_outlived(config, *last)),
+            expired_marker: find_expired_marker(config, &node_record, keys, now),
             is_fenced_by_age: false,
             node_record,
             start_time: now,
@@ -76,6 +85,8 @@ impl SignerService {
         };
         if gap > get_max_call_gap(config) {
             tracing::warn!(?gap, "the process stalled or the clock jumped; waiting for a node");
+            state.expired_marker =
+                find_expired_marker(config, &state.node_record, &self.signer.keys, now);
             self.sessions.values_mut().for_each(|session| session.report_time = None);
             self.restart_wait(now);
         }
@@ -142,11 +153,10 @@ impl SignerService {
         }
         state.last_answer_time = now;
         let chain_source_epoch = voters.find_confirmed_epoch(|report| report.source_epoch);
-        let head_slot = voters.find_confirmed_epoch(|report| report.head_slot);
         let clock_lag = voters.iter_sessions().map(Session::get_clock_lead).max();
         let clocks = Clocks { system_time: now, boot_time: state.node_record.read_boot_time() };
         if self.signer.get_permit().is_none() {
-            self.grant_permit(clocks, clock_lag.unwrap_or_default(), head_slot)?;
+            self.grant_permit(clocks, clock_lag.unwrap_or_default())?;
         }
         let (config, state) = (&self.config, &mut self.permit_state);
         let slot = config.get_slot_at(now);
@@ -175,33 +185,44 @@ impl SignerService {
         Ok(())
     }
 
-    /// Records the fence unless the record is current. The clock is up to `clock_lag` behind those of the nodes,
-    /// whose heads reach `head_slot`.
-    fn grant_permit(
-        &mut self,
-        clocks: Clocks,
-        clock_lag: Timestamp,
-        head_slot: Slot,
-    ) -> Result<(), StorageError> {
+    /// Returns whether a copy that has run since `last` can have no higher source than the nodes' chains.
+    fn confirms_marker(&self, last: LastCurrent, clocks: Clocks) -> bool {
+        let (config, now) = (&self.config, clocks.system_time);
+        let voters = Voters::select(&self.sessions, config, now);
+        let seat_count = voters.find_confirmed_epoch(|report| {
+            let blocks = report.recent_blocks.iter().map(|it| (it.slot, it.seat_count.into()));
+            count_running_seats(blocks, last, config.get_slot_at(now)) as u64
+        });
+        let justified_epoch = voters.find_confirmed_epoch(|report| report.justified_epoch);
+        3 * seat_count > SYNC_COMMITTEE_SIZE as u64
+            || !clocks.allows_higher_source(config, last, justified_epoch)
+    }
+
+    /// Records the fence unless the record is current. The clock is up to `clock_lag` behind those of the nodes.
+    fn grant_permit(&mut self, clocks: Clocks, clock_lag: Timestamp) -> Result<(), StorageError> {
         let has_jumped = self.has_clock_jumped(clocks.system_time);
+        let expired_marker = self.permit_state.expired_marker.take();
+        let needs_fence =
+            has_jumped || expired_marker.is_some_and(|last| !self.confirms_marker(last, clocks));
+        let needs_slot_fence = expired_marker.is_some();
         let (config, state, keys) = (&self.config, &mut self.permit_state, &mut self.signer.keys);
         let start_time = state.start_time + clock_lag;
         let is_launch = state.is_launch && start_time < config.get_slot_start(0);
         let last_lost_slot =
             (!is_launch).then(|| config.get_slot_at(start_time) + MAX_CLOCK_LEAD_SLOTS);
-        let is_confirmed = |last| is_chain_running(last, head_slot, config.get_slot_at(start_time));
-        let has_expired = state.expired_marker.take().is_some_and(|last| !is_confirmed(last));
-        let needs_fence = has_jumped || has_expired;
         if needs_fence {
             state.is_fenced_by_age = !has_jumped && !awaits_quorum(keys);
         }
-        if let Some(slot) = last_lost_slot.filter(|_| needs_fence || !keys.is_current()) {
+        if let Some(slot) =
+            last_lost_slot.filter(|_| needs_fence || needs_slot_fence || !keys.is_current())
+        {
             keys.fence_whole_epoch(slot);
         }
         state.polled_slot = None;
         self.signer.grant_permit(SigningPermit {
             last_lost_slot,
             needs_fence,
+            needs_slot_fence,
             first_missed_slot: None,
             answer_slot: config.get_slot_at(clocks.system_time),
         })

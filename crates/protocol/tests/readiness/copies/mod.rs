@@ -19,9 +19,9 @@ fn create_network_with_finality_on_a_fork() -> (Network, Vec<Directories>) {
     network.run_slots(5);
     network.hosts[0].side = 1;
     network.hosts[1..3].iter_mut().for_each(|host| host.is_paused = true);
-    network.run_slots(12);
+    network.run_slots(9);
     network.hosts[1..3].iter_mut().for_each(|host| host.is_paused = false);
-    network.run_slots(17);
+    network.run_slots(20);
     assert_eq!([0, 1, 3].map(|index| get_finalized_epoch(&network, index)), [2, 0, 0]);
     (network, backups)
 }
@@ -106,7 +106,6 @@ fn copied_and_stale_majority_is_silent_until_it_reaches_intact_nodes() {
     assert!((0..3).all(|index| get_first_report(&network, index).1 >= 2));
 }
 
-/// After the reboot, the nodes' inputs equal those of `majority_resumes_after_an_outage_beside_stale_hosts` with one.
 #[test]
 fn snapshots_and_stale_majority_keep_their_finality() {
     for is_rebooted in [false, true] {
@@ -120,12 +119,15 @@ fn snapshots_and_stale_majority_keep_their_finality() {
 }
 
 #[test]
-fn majority_resumes_after_an_outage_beside_stale_hosts() {
+fn majority_resumes_after_an_outage_beside_stale_hosts_once_it_is_accepted() {
     let mut network = Network::new(&[12; 8]);
     network.run_slots(40);
     [0, 1, 2, 5, 6, 7].into_iter().for_each(|index| network.stop_node(index));
     network.run_slots(100);
     (0..3).for_each(|index| network.start_node(index));
+    network.run_slots(12);
+    assert_silent(&network, 0, "fence");
+    (0..3).for_each(|index| network.accept_copy(index));
     network.run_slots(12);
     assert!(network.get_snapshot(0).head.slot > 140 && has_voted(&network, 0));
 }

@@ -6,9 +6,9 @@ fn restore_while_finality_is_late(is_data_lost: bool) -> Network {
     let mut network = Network::new(&[40, 60]);
     network.run_slots(128);
     network.stop_node(0);
-    network.run_slots(34);
+    network.run_slots(27);
     network.start_node(0);
-    network.run_slots(12);
+    network.run_slots(40);
     assert_eq!(get_finalized_epoch(&network, 0), 2);
     let mut directories = network.copy_directories(0);
     if is_data_lost {
@@ -23,9 +23,9 @@ fn restore_while_finality_is_late(is_data_lost: bool) -> Network {
 fn node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization() {
     for is_data_lost in [false, true] {
         let mut network = restore_while_finality_is_late(is_data_lost);
-        assert_silent(&network, 0, "fence");
-        network.run_slots(193 - network.get_slot());
-        assert_eq!(get_first_report(&network, 0), (192, 3), "{is_data_lost}");
+        assert_eq!(network.get_state_name(0), "fence");
+        network.run_slots(225 - network.get_slot());
+        assert_eq!(get_first_report(&network, 0), (224, 5), "{is_data_lost}");
     }
 }
 

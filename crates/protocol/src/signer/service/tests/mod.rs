@@ -387,17 +387,29 @@ fn a_clock_jump_sets_a_fence_although_the_marker_matches() {
 /// A copy of the directory can have voted with a higher source during the stop.
 #[test]
 fn a_long_stop_sets_a_fence_unless_other_validators_have_extended_the_chain() {
-    for (head_slot, is_fenced) in [(SLOT, true), (SLOT + 70, true), (SLOT + 99, false)] {
+    let cases = [(None, true), (Some(150), true), (Some(200), false)];
+    for ((seat_count, is_fenced), is_paused) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut harness = Harness::new(1);
         let (duration, time) =
             (harness.config.get_slot_duration() * 100, harness.boot_clock.read_time());
         harness.now += duration;
         harness.boot_clock.set_time(BootTime { elapsed: time.elapsed + duration, ..time });
-        let report = NodeReport { head_slot, ..create_report(9) };
+        let block = seat_count.map(|seat_count| RecentBlock { slot: SLOT + 99, seat_count });
+        let report = NodeReport { recent_blocks: Vec::from_iter(block), ..create_report(9) };
         harness.reports = NODES.map(|_| Some(report.clone()));
-        harness.restart();
+        if !is_paused {
+            harness.restart();
+        }
+        harness.run_until(SLOT + 104, 0);
+        assert!(!harness.signs_vote(create_data(SLOT + 104, 9, 1), 0));
         harness.run_until(SLOT + 130, 0);
-        assert_eq!(harness.signs_vote(create_data(SLOT + 130, 9, 1), 0), !is_fenced, "{head_slot}");
+        assert_eq!(
+            harness.signs_vote(create_data(SLOT + 130, 9, 1), 0),
+            !is_fenced,
+            "{seat_count:?}"
+        );
 
         let quorum = Some(QuorumReport { start_slot: SLOT + 100, source_epoch: 9 });
         harness.reports = NODES.map(|_| Some(NodeReport { quorum, ..report.clone() }));
