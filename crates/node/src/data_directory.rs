@@ -3,11 +3,12 @@
 use std::net::TcpListener;
 use std::sync::Arc;
 
+use cassowary_protocol::ProtocolError;
 use cassowary_storage::{
     CHAIN_DIRECTORY, ChainStore, Disk, HISTORY_DIRECTORY, HistoryOptions, HistoryStore,
     PayloadStore, SnapshotStore, StorageError,
 };
-use cassowary_types::{Checkpoint, NetworkConfig};
+use cassowary_types::{Checkpoint, NetworkConfig, get_start_slot};
 
 use crate::history::HistoryStores;
 use crate::rules::check_schedule;
@@ -29,6 +30,15 @@ impl CheckedDataDirectory {
             (open_disk(CHAIN_DIRECTORY)?, open_disk(HISTORY_DIRECTORY)?);
         let needs_migration = HistoryStore::check_directory(&*history_disk, genesis_root)?
             | ChainStore::check_directory(chain_disk.clone(), genesis_root)?;
+        // Any other conflict shows only in the open stores, or in what peers deliver.
+        if let Some(checkpoint) = options.checkpoint
+            && let slot = get_start_slot(checkpoint.epoch)
+            && let Some(root) = HistoryStore::read_recent_root(&*history_disk, genesis_root, slot)?
+            && root != checkpoint.root
+        {
+            let stored = Checkpoint { root, ..checkpoint };
+            return Err(ProtocolError::ConflictingCheckpoints(stored, checkpoint).into());
+        }
         let history_options = HistoryOptions::default();
         #[cfg(feature = "testing")]
         let history_options =

@@ -105,14 +105,23 @@ fn refused_start_applies_no_retention() {
     let arguments =
         "genesis --output-dir first --signatures stand-in --nodes 1 --slot-ms 50 --genesis-delay 0";
     assert!(run_until_line(path, arguments, "error").0.0.wait().unwrap().success());
-    drop(run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), "started the node"));
+    let node = run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), "started the node").0;
+    // The first snapshot follows the history's first anchor.
+    let start_time = std::time::Instant::now();
+    while !path.join("data/history/snapshot-0").exists() {
+        assert!(start_time.elapsed() < crate::fixture::TEST_TIMEOUT, "no snapshot is written");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    drop(node);
     let files = read_files(&path.join("data"));
     let udp_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let tcp_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let (udp_address, tcp_address) =
         (udp_socket.local_addr().unwrap(), tcp_listener.local_addr().unwrap());
     let (network, free_address) = ("--network first/network.toml", "127.0.0.1:0".parse().unwrap());
+    let conflicting = format!("first/keys/node-0 --checkpoint {}:0", Root::repeat_byte(1));
     for (keys_directory, listen_address, api_address, cause) in [
+        (&*conflicting, free_address, free_address, "conflicts with checkpoint"),
         ("absent", free_address, free_address, "last ran with validators"),
         ("first/keys/node-0", udp_address, free_address, "in use"),
         ("first/keys/node-0", free_address, tcp_address, "cannot bind the API"),

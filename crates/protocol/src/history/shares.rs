@@ -135,8 +135,9 @@ fn create_update(
     ShareUpdate {
         default_share: indices
             .map(|_| Share::from_stake(own_stake, state.compute_total_vote_weight())),
-        staker: (stake.zip(indices).filter(|_| own_stake > 0))
-            .map(|(stake, indices)| Staker::new(stake.node, indices)),
+        staker: stake.map(|stake| {
+            Staker::new(stake.node, indices.filter(|_| own_stake > 0).unwrap_or_default())
+        }),
         first_archived_slot: config.schedule.get_first_archived_payload_slot(state.get_rules()),
         served_epoch_count: get_served_epoch_count(anchor),
     }
@@ -202,8 +203,9 @@ impl Shares {
             false => (0, 0),
         };
         let is_covered = |update: ShareUpdate| {
-            (update.default_share)
-                .is_some_and(|share| update.staker.is_none() || share <= report.record.share)
+            (update.default_share).is_some_and(|share| {
+                !update.staker.is_some_and(Staker::has_stake) || share <= report.record.share
+            })
         };
         let is_stake_covered = self.update == self.applied_update
             && self.update.is_some_and(is_covered)

@@ -83,7 +83,7 @@ pub fn audit_history_with_progress(
     let mut coverage = (*reader.get_coverage()).clone();
     coverage.shares = policy;
     Ok(AuditReport {
-        unrepaired_count: coverage.count_unrepaired_items(),
+        unrepaired_count: coverage.count_unrepaired_items(0..coverage.manifests.len() as u64),
         damaged_file_names,
         coverage: coverage.build_snapshot(coverage.get_version()),
         chunk_count,

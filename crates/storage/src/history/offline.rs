@@ -1,10 +1,12 @@
 //! The one way in which a command opens the history of a stopped node.
 
 use std::io::{Error, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use cassowary_history::HistoryAnchor;
+use cassowary_types::Period;
 
 use super::keys::{KEYS_FILE, restore_anchor};
 use super::metadata::Metadata;
@@ -46,6 +48,13 @@ impl OfflineHistory {
         let anchor = restore_anchor(&*disk, metadata, stored_anchor.data.clone())?;
         let (store, policy) = HistoryStore::open_without_retention(disk, metadata, stored_anchor)?;
         Ok(Self { reader: store.get_reader(), store, anchor, policy })
+    }
+
+    /// Returns how many items of `periods` are lost to damage, and have yet to be fetched by the node.
+    pub fn count_unrepaired_items(&self, periods: Range<Period>) -> u64 {
+        let mut coverage = (*self.reader.get_coverage()).clone();
+        coverage.shares = self.policy;
+        coverage.count_unrepaired_items(periods)
     }
 
     /// Returns how many stored items `open` and later reads have found damaged or missing.

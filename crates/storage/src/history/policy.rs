@@ -220,8 +220,8 @@ impl HistoryCoverage {
         self.iter_missing_share_payloads().collect()
     }
 
-    /// Returns how many items that this node had are damaged, and wait for backfill.
-    pub(super) fn count_unrepaired_items(&self) -> u64 {
+    /// Returns how many items of `periods` that this node had are damaged, and wait for backfill.
+    pub(super) fn count_unrepaired_items(&self, periods: Range<Period>) -> u64 {
         let is_damaged = |state: ItemState| state == ItemState::Damaged;
         let count_chunk_items = |index| {
             let Some(entry) = self.get_entry(index) else { return 0 };
@@ -233,8 +233,12 @@ impl HistoryCoverage {
                 + usize::from(has_part(|it| it.records))
                 + usize::from(has_part(|it| it.blocks) && self.is_required(ItemKey::Blocks(index)))
         };
-        let period_count = self.manifests.iter().filter(|it| is_damaged(it.record)).count();
-        (period_count + self.get_chunk_indices().map(count_chunk_items).sum::<usize>()) as u64
+        let count_period_items = |period| {
+            let indices = period * CHUNKS_PER_PERIOD..(period + 1) * CHUNKS_PER_PERIOD;
+            usize::from(self.get_manifest(period).is_some_and(|it| is_damaged(it.record)))
+                + indices.map(count_chunk_items).sum::<usize>()
+        };
+        periods.map(count_period_items).sum::<usize>() as u64
     }
 
     /// Returns the number of slots in missing chunks whose payloads will be backfilled, if included.

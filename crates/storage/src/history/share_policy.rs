@@ -51,10 +51,16 @@ pub struct Staker {
 }
 
 impl Staker {
+    /// `indices` are empty for a node without stake.
     pub fn new(PeerId(node): PeerId, indices: &[ValidatorIndex]) -> Self {
         let hash = hash_parts(&[&BTreeSet::from_iter(indices.iter().copied()).as_ssz_bytes()]);
         let get_prefix = |root: Root| std::array::from_fn(|index| root[index]);
-        Self { node_prefix: get_prefix(node), validators_prefix: get_prefix(hash) }
+        let validators_prefix = if indices.is_empty() { [0; 16] } else { get_prefix(hash) };
+        Self { node_prefix: get_prefix(node), validators_prefix }
+    }
+
+    pub fn has_stake(self) -> bool {
+        self.validators_prefix != [0; 16]
     }
 
     /// A node can change its validators, and validators can move to another `node_key`. Only both make another staker.
@@ -70,7 +76,7 @@ impl Staker {
 pub struct ShareUpdate {
     /// `None` while the node does not know its validators.
     pub default_share: Option<Share>,
-    /// `None` if the node has no stake.
+    /// `None` if the node's identity is unknown.
     pub staker: Option<Staker>,
     pub first_archived_slot: Option<Slot>,
     pub served_epoch_count: u64,
@@ -80,7 +86,7 @@ pub struct ShareUpdate {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
 pub(super) struct SharePolicy {
     pub seed: u64,
-    /// The last one with stake under `seed`, or the default.
+    /// The last one with stake under `seed`, or else the first node that has used it.
     seed_owner: Staker,
     pub share: Share,
     /// An explicit share does not follow the stake.
@@ -170,11 +176,13 @@ impl SharePolicy {
                 *slot = end_slot;
             }
         }
-        if let Some(owner) = update.staker {
+        if let Some(owner) = update.staker
+            && (owner.has_stake() || self.seed_owner == Staker::default())
+        {
             // The loss bound needs independent seeds, and operators copy data directories to start further nodes.
             if !owner.is_successor_of(self.seed_owner) {
                 tracing::warn!(
-                    "another node with stake has used this data directory; drawing a new seed, and keeping all stored history"
+                    "another node has used this data directory; drawing a new seed, and keeping all stored history"
                 );
                 let hash = hash_parts(&[&self.seed.to_le_bytes(), &owner.node_prefix]);
                 self.seed = get_root_prefix(hash);

@@ -83,7 +83,8 @@ pub fn export_periods(
     let _lock = lock_directory()
         .with_context(|| format!("cannot write to {}", output_directory.display()))?;
     let (mut stdout, mut incomplete_count) = (std::io::stdout(), 0);
-    for period in *periods.start()..end_period.min(periods.end().saturating_add(1)) {
+    let periods = *periods.start()..end_period.min(periods.end().saturating_add(1));
+    for period in periods.clone() {
         let path = output_directory.join(format!("period-{period:05}.{EXTENSION}"));
         let export = export_period(history, period, &path)
             .with_context(|| format!("cannot export to {}", path.display()))?;
@@ -115,7 +116,7 @@ pub fn export_periods(
              nodes to the same directory, or run this one with --history-share 1 first"
         );
     }
-    let damaged_count = history.count_damaged_items();
+    let damaged_count = history.count_damaged_items().max(history.count_unrepaired_items(periods));
     ensure!(
         damaged_count == 0,
         "{damaged_count} of the node's items are damaged or missing, and the others are exported; run `history \

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cassowary_history::CHUNKS_PER_PERIOD;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
-use cassowary_types::{Period, Root, get_period};
+use cassowary_types::{Period, Root, Slot, get_period};
 
 use super::migration::{has_unmigrated_payloads, migrate_chunks, needs_migration};
 use super::{HistoryStore, parse_data_file_name};
@@ -56,6 +56,16 @@ impl HistoryStore {
         SharePolicy::read(disk, metadata)?;
         let anchor = metadata.read_anchor(disk)?;
         Ok(needs_migration(disk, anchor.as_ref())? || has_unmigrated_payloads(disk)?)
+    }
+
+    /// Returns the block root of `slot` if the anchor in `disk` has it. It changes nothing.
+    pub fn read_recent_root(
+        disk: &dyn Disk,
+        genesis_block_root: Root,
+        slot: Slot,
+    ) -> Result<Option<Root>, StorageError> {
+        let anchor = Metadata { genesis_block_root }.read_anchor(disk)?;
+        Ok(anchor.and_then(|anchor| anchor.data.get_recent_root(slot)))
     }
 
     /// Opens a store that needs no migration, and applies no retention: it deletes nothing that is intact, and every

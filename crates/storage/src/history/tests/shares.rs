@@ -423,6 +423,9 @@ fn audit_reports_every_lost_payload_until_it_is_repaired() {
         let [first, second] = [(); 2].map(|()| audit_history(disk.clone()).unwrap());
         assert!(first.failed_count > 100 && second.failed_count == 0, "{retention}");
         assert_eq!(second.unrepaired_count, u64::from(is_required) * first.failed_count);
+        let history = OfflineHistory::open(disk).unwrap();
+        let counts = [0..1, 1..5].map(|periods| history.count_unrepaired_items(periods));
+        assert_eq!(counts, [second.unrepaired_count, 0]);
     }
 }
 
@@ -456,4 +459,21 @@ fn lower_block_retention_frees_space_before_its_first_write() {
     }
     let store = start_node(&disk, create_options(Retention::Slots(0)));
     check_stored(&store, is_in_share("0.25"), |_| true);
+}
+
+#[test]
+fn copy_of_a_directory_without_stake_gets_its_own_seed_with_its_first_stake() {
+    let create_update = |byte, indices: &[u32]| ShareUpdate {
+        staker: Some(Staker::new(PeerId(Root::repeat_byte(byte)), indices)),
+        ..create_update("0.5")
+    };
+    let original = create_follower(Default::default(), create_update(1, &[])).1;
+    for (byte, is_seed_kept) in [(1, true), (2, false)] {
+        let disk = Arc::new(original.copy_synced());
+        let get_seed = |indices| {
+            let store = restart_and_prune(&disk, Default::default(), create_update(byte, indices));
+            build_report(&store).record.seed
+        };
+        assert_eq!((get_seed(&[]), get_seed(&[7]) == SEED), (SEED, is_seed_kept));
+    }
 }
