@@ -15,7 +15,7 @@ A stale option then loses nothing that the default keeps for want of a promise. 
 | --- | --- |
 | The start that lowers an option, and a number at the reserve | They are the remedy for a full disk, which stops the node |
 | A number, before the first archived slot | No stake ever promises those, so the option would have no effect under chain version 1 |
-| A number in `--block-retention` | The blocks carry the promise. No shipped file has ever set it |
+| A number in `--block-retention` | It deletes only blocks, and no shipped file has ever set it. Their unpromised payloads stay |
 
 A damaged payload from before the first archived slot and outside a number is still not fetched again. No share has it, so the node might never report `complete` again, for data that its operator has chosen not to keep.
 

@@ -73,8 +73,9 @@ fn second_process_other_network_and_conflicting_checkpoint_are_refused() {
         );
         assert!(run_until_line(path, &arguments, "error").0.0.wait().unwrap().success());
     }
-    let (node, log) = run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), "finalized_epoch");
-    assert!(log.contains("finalized_epoch"), "{log}");
+    let stored_anchor_text = r#"backfill="complete""#;
+    let (node, log) = run_until_line(path, &format!("{NODE} {FIRST_NETWORK}"), stored_anchor_text);
+    assert!(log.contains(stored_anchor_text), "{log}");
     assert_refused(
         path,
         "--network first/network.toml --keys-dir first/keys/node-1",

@@ -95,7 +95,7 @@ impl ShareTask {
         }
         let mut promised_segments = Vec::new();
         for segment in self.unretained_segments {
-            // A node without the blocks has deleted them or has never had them, so others keep the segment.
+            // A node without the blocks has deleted them after a promise, or has fetched the payloads from others.
             let has_blocks =
                 reader.has_blocks(segment * SLOTS_PER_CHUNK..(segment + 1) * SLOTS_PER_CHUNK);
             match read_promise(reader, segment) {

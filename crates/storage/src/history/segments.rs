@@ -154,8 +154,11 @@ impl HistoryCoverage {
             missing_segments: missing_segments.into_iter().collect(),
             old_missing_segments: old_missing_segments.into_iter().collect(),
             unretained_segments: Vec::from_iter(segments.clone().filter(|it| {
+                // An explicit retention deletes blocks without their promise, which is then unknown.
                 self.has_any_payload(*it)
                     && self.classify_payloads(get_chunk_slots(*it)) == Disposition::AwaitingPromise
+                    && (self.has_any_block(*it)
+                        || self.classify_blocks(*it) != Disposition::Expired)
             })),
             surplus_segments: segments.filter(|it| self.is_surplus(*it)).collect(),
             promised_slots: policy.get_promised_slots(self.get_anchor_slot()),

@@ -477,3 +477,18 @@ fn copy_of_a_directory_without_stake_gets_its_own_seed_with_its_first_stake() {
         assert_eq!((get_seed(&[]), get_seed(&[7]) == SEED), (SEED, is_seed_kept));
     }
 }
+
+#[test]
+fn payloads_whose_blocks_have_expired_are_not_offered_for_deletion() {
+    let retention = Some(Retention::Slots(0));
+    let options = RetentionOptions {
+        block_retention: retention,
+        payload_retention: retention,
+        ..set_share("0")
+    };
+    let mut store = create_follower(options, create_update("0")).0;
+    assert_eq!(build_report(&store).unretained_segments[0], 0);
+    store.prune(&[], &[]).unwrap();
+    check_stored(&store, |_| false, |_| true);
+    assert!(build_report(&store).unretained_segments[0] >= OLD_SEGMENTS.end);
+}
