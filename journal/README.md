@@ -605,3 +605,4 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F753](bugs/F753-deleted-marker-directory.md): A node did not see the consent after its marker directory was deleted (fixed)
 - [K134](bugs/K134-simulator-bypasses-the-trust-period.md): The simulator bypassed the trust period (fixed)
 - [F834](bugs/F834-copies-without-stake-share-a-seed.md): Stakers that started from the directory of a node without stake all kept its seed (fixed)
+- [F882](bugs/F882-pool-routes-and-exit-events.md): The Beacon API's pools could not be listed, and exits had no event (fixed)
