@@ -84,7 +84,7 @@ fn build_large_stake_operations(
     match (kind == FixtureKind::Exiting, get_epoch(slot)) {
         (_, epoch) if builder.get_state().get_epoch() == epoch => Vec::new(),
         (false, 15) | (true, 3) => build_deposits(FIRST_DEPOSITS, LARGE_STAKE_INCREMENTS[0]),
-        (false, 20) => build_deposits(SECOND_DEPOSITS, LARGE_STAKE_INCREMENTS[1]),
+        (false, 21) => build_deposits(SECOND_DEPOSITS, LARGE_STAKE_INCREMENTS[1]),
         (true, 21) => Vec::from_iter(
             Subjects::new(Role::Validator, FIRST_DEPOSITS)
                 .map(|it| builder.sign_as_subjects(Action::Exit(it))),
