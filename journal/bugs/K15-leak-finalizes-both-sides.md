@@ -18,7 +18,10 @@ no block or vote, whose state has justified an epoch without a majority of all o
 | Load the checkpoints' states at each import | It misses a justification in epochs without blocks, which validators then sign as their source, and costs state loads in forward sync |
 | **Carry the weights with the state** | Chosen. They share their chunks, and a bound decides without the committees |
 
-My first version counted exited validators as voters, since the expanded flags have every bit for a validator without a committee. The test of 4,400 epochs found that.
+An independent model-run test halted my first version for good, with 60% of the stake running. Exits at an epoch's end gave two thirds to votes that blocks had already included, so every child was refused. I had foreseen that case,
+and wrongly thought that it needed the majority's ejection. A block is now refused if its votes would justify after the transition too (`chain_of_version_1_continues_if_ejections_would_make_a_minority_justify`).
+
+That version also counted exited validators as voters, since the expanded flags have every bit for a validator without a committee. The test of 4,400 epochs found that.
 
 **Cost.** If the weight has fallen by over a quarter since the finalized checkpoint, the votes that reach two thirds wait for a later block, until they are a majority too. A proposer of an earlier release does not wait, and its block is refused.
 A network of version 1 that has lost half of its stake for good no longer recovers through the leak, and needs an upgrade that lowers `majority_percent`, like later versions. A node that missed

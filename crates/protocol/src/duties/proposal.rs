@@ -115,7 +115,7 @@ pub fn build_block(
             post_state = BeaconState::clone(&state);
             complete_block(&mut post_state, &mut block, config)?;
         }
-        post_state.check_justification()?;
+        post_state.check_block_justification(config)?;
         Ok::<_, DutyError>(Arc::new(block))
     };
     complete(packed_block).or_else(|error| {

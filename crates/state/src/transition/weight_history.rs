@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
-use cassowary_types::Epoch;
+use cassowary_types::{Epoch, NetworkConfig, get_start_slot};
 
+use super::process_slots;
 use crate::column::Column;
 use crate::participation::TARGET_FLAG;
 use crate::{BeaconState, StateError};
@@ -38,6 +39,34 @@ impl BeaconState {
             true => Err(StateError::MinorityJustification),
             false => Ok(()),
         }
+    }
+
+    /// Like `check_justification`, for the post-state of a block. It also fails if the votes so far would justify once
+    /// the epoch transition has lowered the total weight, since no child could avoid that.
+    pub fn check_block_justification(&self, config: &NetworkConfig) -> Result<(), StateError> {
+        self.check_justification()?;
+        if !self.may_justify_without_majority() {
+            return Ok(());
+        }
+        let mut state = self.clone();
+        process_slots(&mut state, get_start_slot(self.get_epoch() + 1), config)?;
+        state.check_justification()
+    }
+
+    /// Spares nearly every block the epoch transition. Apart from exits, one transition takes at most a quarter of
+    /// the weight unless the stake is nearly gone, and `refusing_percent` then keeps the node safe.
+    fn may_justify_without_majority(&self) -> bool {
+        let target_weight = self.fields.flag_weights.current_epoch[TARGET_FLAG];
+        let majority_percent = self.get_rules().parameters.majority_percent;
+        let may_lack_majority = |earlier: &EpochWeights| {
+            target_weight.saturating_sub(earlier.added_weight) * 100
+                <= earlier.total_weight * majority_percent
+        };
+        let seeds = &self.fields.epoch_seeds;
+        let exiting_weights = (seeds[1].exited_count as usize..seeds[2].exited_count as usize)
+            .map(|position| self.get_increments(self.columns.exit_indices.get(position) as usize));
+        self.weight_history.epochs.iter().any(may_lack_majority)
+            && 2 * target_weight + exiting_weights.sum::<u64>() >= self.get_total_weight()
     }
 
     /// Gives a decoded state the history of `base`, which is the state of its justified checkpoint or of an

@@ -92,7 +92,7 @@ fn half_of_the_stake_justifies_under_version_1_only_after_an_upgrade_also_on_sta
     let mut node = Harness::new(&builder);
     let attester_slashings = vec![builder.build_attester_slashing(&Vec::from_iter(0..64))];
     let mut built = build(&mut builder, BlockOptions { attester_slashings, ..Default::default() });
-    while built.state.get_unrealized_justified_checkpoint().epoch == 0 {
+    while built.state.check_block_justification(builder.get_config()).is_ok() {
         node.follow(std::slice::from_ref(&built));
         built = build(&mut builder, BlockOptions::default());
     }

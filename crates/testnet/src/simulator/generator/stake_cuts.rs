@@ -12,13 +12,15 @@ const CUT_SLOT_COUNT: u64 = 6 * SLOTS_PER_EPOCH;
 /// By then either side has had the time to finalize.
 const HEAL_SLOT_COUNT: u64 = 11 * SLOTS_PER_EPOCH;
 
-/// One side has 70% of the genesis stake and the second deposits, and the other the rest and the first deposits.
+/// One side has most of the genesis stake and the second deposits, and the other the rest and the first deposits.
 pub fn generate_scenario(seed: u64) -> Scenario {
     let fixture = FIXTURES[seed as usize % FIXTURES.len()];
     let cut_slot_count = 1 + seed / FIXTURES.len() as u64 % CUT_SLOT_COUNT;
     let validator_count = Fixture::get_shared(fixture).validator_count as u32;
     let (first, end) = (FIRST_DEPOSITS.start as u32, FIRST_DEPOSITS.end as u32);
-    let ranges = [0..45, 90..first, 45..90, first..end, end..validator_count];
+    // Without the deposits, the first side needs two thirds of the genesis stake.
+    let middle = if fixture == FixtureKind::Exiting { 90 } else { 70 };
+    let ranges = [0..45, middle..first, 45..middle, first..end, end..validator_count];
     let [even, odd] = [0, 1].map(|first_host| HostSet::from_iter((first_host..5).step_by(2)));
     Scenario {
         fixture,
