@@ -9,7 +9,7 @@ of the stake is promised to finalize again. [The majority rule](../majority-rule
 ## Versions 1 and 2
 
 Their blocks' validity cannot change, but a node may wait. It keeps the weights of each epoch that another branch can have finalized, beside the state and outside its root. It imports no block, and signs
-no block or vote, whose state has justified an epoch without a majority of all of those weights. A proposer whose votes would do so makes a block without them.
+no block or vote, whose state has justified an epoch without a majority of all of those weights. Fork choice ignores such a justification while it is unrealized, and a proposer leaves out the votes that would lead to one.
 
 | Option | Result |
 | --- | --- |
@@ -18,12 +18,14 @@ no block or vote, whose state has justified an epoch without a majority of all o
 | Load the checkpoints' states at each import | It misses a justification in epochs without blocks, which validators then sign as their source, and costs state loads in forward sync |
 | **Carry the weights with the state** | Chosen. They share their chunks, and a bound decides without the committees |
 
-An independent model-run test halted my first version for good, with 60% of the stake running. Exits at an epoch's end gave two thirds to votes that blocks had already included, so every child was refused. I had foreseen that case,
-and wrongly thought that it needed the majority's ejection. A block is now refused if its votes would justify after the transition too (`chain_of_version_1_continues_if_ejections_would_make_a_minority_justify`).
+My first version also refused a block for its unrealized justification. I had foreseen two consequences, judged both too rare, and an independent model-run test showed both within minutes:
+
+- Exits at an epoch's end gave two thirds to votes that blocks had already included. Every child was refused, and the chain halted with 60% of the stake running. A proposer now looks past the transition (`chain_of_version_1_continues_if_ejections_would_make_a_minority_justify`).
+- A block of an earlier release has two thirds of the remaining weight a few slots before it has a majority, so an upgraded node forked off a valid recovery (`recovery_of_a_majority_under_version_1_is_imported_however_its_votes_are_included`).
 
 That version also counted exited validators as voters, since the expanded flags have every bit for a validator without a committee. The test of 4,400 epochs found that.
 
-**Cost.** If the weight has fallen by over a quarter since the finalized checkpoint, the votes that reach two thirds wait for a later block, until they are a majority too. A proposer of an earlier release does not wait, and its block is refused.
+**Cost.** If the weight has fallen by over a quarter since the finalized checkpoint, the votes that reach two thirds wait for a later block, until they are a majority too. If a hostile proposer or one of an earlier release includes them, and the missing ones never come, the chain cannot be extended until an upgrade.
 A network of version 1 that has lost half of its stake for good no longer recovers through the leak, and needs an upgrade that lowers `majority_percent`, like later versions. A node that missed
 such a recovery of an earlier release needs a later `--checkpoint`.
 

@@ -190,11 +190,6 @@ impl BeaconState {
         self.resolve_checkpoint(self.fields.finalized_checkpoint)
     }
 
-    /// Returns the checkpoint that the end of the epoch would justify without more votes. O(1).
-    pub fn get_unrealized_justified_checkpoint(&self) -> Checkpoint {
-        self.resolve_checkpoint(self.compute_finality().justified)
-    }
-
     /// Returns one entry of `compute_vote_weights`.
     pub fn get_vote_weight(&self, index: usize) -> Gwei {
         if self.is_slashed(index) { 0 } else { self.get_increments(index) * GWEI_PER_INCREMENT }

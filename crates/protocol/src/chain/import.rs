@@ -254,7 +254,7 @@ impl Chain {
             }
             state
         };
-        if let Err(reason) = state.check_block_justification(&self.config) {
+        if let Err(reason) = state.check_justification() {
             if self.refusal_log_slot.replace(current_slot) != Some(current_slot) {
                 tracing::warn!(slot, %root, %reason, "refusing a block");
             }

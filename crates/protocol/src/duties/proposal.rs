@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cassowary_state::{BeaconState, complete_block};
+use cassowary_state::{BeaconState, StateError, complete_block};
 use cassowary_types::share::encode_graffiti;
 use cassowary_types::{BeaconBlock, BeaconBlockBody, EPOCHS_PER_PERIOD, PayloadStatus, Root, Slot};
 
@@ -115,7 +115,11 @@ pub fn build_block(
             post_state = BeaconState::clone(&state);
             complete_block(&mut post_state, &mut block, config)?;
         }
-        post_state.check_block_justification(config)?;
+        post_state.check_justification()?;
+        // If the missing votes never came, no child could extend the block.
+        if post_state.needs_more_votes(config) && !state.needs_more_votes(config) {
+            return Err(StateError::MinorityJustification.into());
+        }
         Ok::<_, DutyError>(Arc::new(block))
     };
     complete(packed_block).or_else(|error| {

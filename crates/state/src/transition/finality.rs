@@ -20,6 +20,19 @@ impl BeaconState {
 
     /// Returns the finality at the end of the state's epoch if no further vote is included.
     pub(crate) fn compute_finality(&self) -> Finality {
+        self.compute_finality_with(|epoch, weight| self.is_justified(epoch, weight))
+    }
+
+    /// Returns the checkpoint that the end of the epoch would justify without more votes, less what
+    /// `check_justification` would then refuse.
+    pub fn get_unrealized_justified_checkpoint(&self) -> Checkpoint {
+        let is_accepted = |epoch, weight| {
+            self.is_justified(epoch, weight) && self.find_target_refusal(epoch, weight).is_none()
+        };
+        self.resolve_checkpoint(self.compute_finality_with(is_accepted).justified)
+    }
+
+    fn compute_finality_with(&self, is_justified: impl Fn(Epoch, u64) -> bool) -> Finality {
         let fields = &self.fields;
         let epoch = self.get_epoch();
         let mut bits = fields.justification_bits;
@@ -30,11 +43,11 @@ impl BeaconState {
         }
 
         bits = (bits << 1) & 0b1111;
-        if self.is_justified(epoch - 1, fields.flag_weights.previous_epoch[TARGET_FLAG]) {
+        if is_justified(epoch - 1, fields.flag_weights.previous_epoch[TARGET_FLAG]) {
             justified = self.get_epoch_checkpoint(epoch - 1);
             bits |= 0b10;
         }
-        if self.is_justified(epoch, fields.flag_weights.current_epoch[TARGET_FLAG]) {
+        if is_justified(epoch, fields.flag_weights.current_epoch[TARGET_FLAG]) {
             justified = self.get_epoch_checkpoint(epoch);
             bits |= 0b1;
         }

@@ -29,28 +29,26 @@ pub struct WeightHistory {
 }
 
 impl BeaconState {
-    /// Fails if the state has justified an epoch, or will at the end of its own, with voters that are no
-    /// majority of some weights since its finalized checkpoint. Another branch can then have finalized too. It
-    /// never fails once a checkpoint of version 3 is finalized.
+    /// Fails if the state has justified an epoch with voters that are no majority of some weights since its finalized
+    /// checkpoint. Another branch can then have finalized too. It never fails once a checkpoint of version 3 is finalized.
     pub fn check_justification(&self) -> Result<(), StateError> {
-        let percents = [self.weight_history.refusing_percent, self.find_refusing_percent()];
         let majority_percent = self.get_rules().parameters.majority_percent;
-        match percents.into_iter().flatten().any(|percent| percent <= majority_percent) {
-            true => Err(StateError::MinorityJustification),
-            false => Ok(()),
+        match self.weight_history.refusing_percent {
+            Some(percent) if percent <= majority_percent => Err(StateError::MinorityJustification),
+            _ => Ok(()),
         }
     }
 
-    /// Like `check_justification`, for the post-state of a block. It also fails if the votes so far would justify once
-    /// the epoch transition has lowered the total weight, since no child could avoid that.
-    pub fn check_block_justification(&self, config: &NetworkConfig) -> Result<(), StateError> {
-        self.check_justification()?;
-        if !self.may_justify_without_majority() {
-            return Ok(());
-        }
-        let mut state = self.clone();
-        process_slots(&mut state, get_start_slot(self.get_epoch() + 1), config)?;
-        state.check_justification()
+    /// Returns whether `check_justification` fails for the descendants unless they include more votes. That can also
+    /// happen once the epoch transition has lowered the total weight.
+    pub fn needs_more_votes(&self, config: &NetworkConfig) -> bool {
+        let is_next_epoch_refused = || {
+            let mut state = self.clone();
+            process_slots(&mut state, get_start_slot(self.get_epoch() + 1), config).is_ok()
+                && state.find_refusing_percent().is_some()
+        };
+        self.find_refusing_percent().is_some()
+            || (self.may_justify_without_majority() && is_next_epoch_refused())
     }
 
     /// Spares nearly every block the epoch transition. Apart from exits, one transition takes at most a quarter of
@@ -98,17 +96,22 @@ impl BeaconState {
     /// Returns the lowest `majority_percent` that refuses a justification that the end of the epoch would make, if
     /// the state's does.
     fn find_refusing_percent(&self) -> Option<u64> {
-        let (fields, majority_percent) =
-            (&self.fields, self.get_rules().parameters.majority_percent);
-        let (epoch, source_epoch) = (self.get_epoch(), fields.current_justified_checkpoint.epoch);
-        let history = self.weight_history.epochs.iter().enumerate();
-        let earlier_weights =
-            history.filter(|(position, it)| *position == 0 || it.epoch <= source_epoch);
+        let (epoch, weights) = (self.get_epoch(), &self.fields.flag_weights);
         let targets = [
-            (epoch.saturating_sub(1), fields.flag_weights.previous_epoch[TARGET_FLAG]),
-            (epoch, fields.flag_weights.current_epoch[TARGET_FLAG]),
+            (epoch.saturating_sub(1), weights.previous_epoch[TARGET_FLAG]),
+            (epoch, weights.current_epoch[TARGET_FLAG]),
         ];
-        let compute_percent = |(target, target_weight): (Epoch, u64), earlier: &EpochWeights| {
+        (targets.into_iter())
+            .filter(|(target, weight)| epoch > 1 && self.is_justified(*target, *weight))
+            .filter_map(|(target, weight)| self.find_target_refusal(target, weight))
+            .min()
+    }
+
+    /// Like `find_refusing_percent`, for the voters of the epoch `target`, whose weight is `target_weight`.
+    pub(super) fn find_target_refusal(&self, target: Epoch, target_weight: u64) -> Option<u64> {
+        let majority_percent = self.get_rules().parameters.majority_percent;
+        let source_epoch = self.fields.current_justified_checkpoint.epoch;
+        let compute_percent = |earlier: &EpochWeights| {
             let convert = |weight: u64| (weight * 100).div_ceil(earlier.total_weight);
             // The bound decides nearly always, and needs no committee.
             if convert(target_weight.saturating_sub(earlier.added_weight)) > majority_percent {
@@ -118,12 +121,11 @@ impl BeaconState {
                 earlier.weights.iter().zip(self.list_target_voters(target)).filter(|it| it.1);
             Some(convert(voters.map(|(weight, _)| u64::from(weight)).sum()))
         };
-        (targets.into_iter())
-            .filter(|(target, weight)| {
-                epoch > 1 && *target > source_epoch && self.is_justified(*target, *weight)
+        (self.weight_history.epochs.iter().enumerate())
+            .filter(|(position, it)| {
+                target > source_epoch && (*position == 0 || it.epoch <= source_epoch)
             })
-            .flat_map(|target| earlier_weights.clone().map(move |(_, earlier)| (target, earlier)))
-            .filter_map(|(target, earlier)| compute_percent(target, earlier))
+            .filter_map(|(_, earlier)| compute_percent(earlier))
             .filter(|percent| *percent <= majority_percent)
             .min()
     }

@@ -92,8 +92,9 @@ fn half_of_the_stake_justifies_under_version_1_only_after_an_upgrade_also_on_sta
     let mut node = Harness::new(&builder);
     let attester_slashings = vec![builder.build_attester_slashing(&Vec::from_iter(0..64))];
     let mut built = build(&mut builder, BlockOptions { attester_slashings, ..Default::default() });
-    while built.state.check_block_justification(builder.get_config()).is_ok() {
+    while built.state.get_justified_checkpoint().epoch == 0 {
         node.follow(std::slice::from_ref(&built));
+        assert_eq!(node.chain.get_snapshot().justified.epoch, 0);
         built = build(&mut builder, BlockOptions::default());
     }
     let check_refusal = |node: &mut Harness| {
@@ -118,6 +119,21 @@ fn half_of_the_stake_justifies_under_version_1_only_after_an_upgrade_also_on_sta
     }
     node.update_head();
     assert!(node.chain.get_finalized().epoch > 256);
+}
+
+/// Its blocks have two thirds of the remaining weight before they have half of the finalized one.
+#[test]
+fn recovery_of_a_majority_under_version_1_is_imported_however_its_votes_are_included() {
+    let mut builder = create_builder();
+    let mut node = Harness::new(&builder);
+    let attester_slashings = vec![builder.build_attester_slashing(&Vec::from_iter(0..56))];
+    let mut blocks =
+        vec![build(&mut builder, BlockOptions { attester_slashings, ..Default::default() })];
+    blocks.extend(build_unjustified(&mut builder, 450));
+    blocks.extend(builder.build_blocks(128).unwrap());
+    assert!(blocks.iter().any(|it| it.state.needs_more_votes(builder.get_config())));
+    node.follow(&blocks);
+    assert!(node.chain.get_finalized().epoch > 16);
 }
 
 /// Each side has 85 of 128 validators, of which 42 sign on both.

@@ -37,20 +37,23 @@ fn last_epoch_of_a_period_is_not_justified_by_blocks_that_an_upgrade_can_drop() 
     assert_eq!([254, 255, 256].map(|epoch| sources.contains(&epoch)), [true, false, true]);
 }
 
-/// Of 20 validators 8 are ejected, and 2 are cut off meanwhile. An epoch transition leaves the other 10 with two thirds.
+/// Of 20 validators 8 are ejected, and 2 are offline meanwhile. An epoch transition leaves the other 10 with two thirds.
 #[test]
 fn chain_of_version_1_continues_if_ejections_would_make_a_minority_justify() {
     let mut cluster = Cluster::new(1, 20);
     let builder = cluster.builder.clone();
     let slashing = builder.build_attester_slashing(&Vec::from_iter(0..8)).as_ssz_bytes();
-    cluster.nodes = [8..18, 18..20].map(|it| cluster::Node::new(&builder, it, cluster.time)).into();
+    cluster.nodes = vec![cluster::Node::new(&builder, 8..18, cluster.time)];
     cluster.nodes[0].handle_message(Topic::AttesterSlashing, &slashing, cluster.time);
-    let heal_time = builder.get_config().get_slot_start(get_start_slot(10));
-    cluster.links = Box::new(move |message, _| {
-        (message.sender == 0 || message.time >= heal_time).then_some(Duration::ZERO)
-    });
     cluster.run_until(get_start_slot(10));
     assert_eq!(cluster.nodes[0].chain.get_head_state().get_justified_checkpoint().epoch, 0);
+    let mut late_node = cluster::Node::new(&builder, 18..20, cluster.time);
+    for message in
+        cluster.published.iter().filter(|it| matches!(it.topic, Topic::Block | Topic::Payload))
+    {
+        late_node.handle_message(message.topic, &message.body, message.time);
+    }
+    cluster.nodes.push(late_node);
     cluster.run_until(get_start_slot(16));
     assert!(get_finalized_epoch(&cluster) >= 10);
 }
