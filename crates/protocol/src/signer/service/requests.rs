@@ -29,6 +29,9 @@ struct WaitingRequest {
     due_time: Timestamp,
 }
 
+/// The `WaitingRequest::report` of each waiting request, by its duty and its node's identity.
+type RequestReports = BTreeMap<((Slot, Duty), u64), NodeReport>;
+
 #[derive(Debug, Default)]
 struct DutyResult {
     /// Those that are durable.
@@ -109,6 +112,10 @@ impl SignerService {
         self.requests
             .results
             .retain(|(slot, _), _| slot.abs_diff(clock_slot) <= MAX_OVERDUE_SLOT_COUNT);
+        let reports = RequestReports::from_iter(self.requests.waiting.iter().filter_map(|it| {
+            let identity = self.sessions.get(&it.session_id)?.identity;
+            Some(((it.request.get_duty(), identity), it.report.clone()))
+        }));
         for waiting in std::mem::take(&mut self.requests.waiting) {
             let key @ (_, duty) = waiting.request.get_duty();
             if let Some(result) = self.requests.results.get(&key) {
@@ -119,7 +126,7 @@ impl SignerService {
                     session.unsent_messages.extend(messages);
                 }
                 count_request("repeated");
-            } else if let Some(cause) = self.find_wait_cause(&waiting, now) {
+            } else if let Some(cause) = self.find_wait_cause(&waiting, &reports, now) {
                 let max_wait = self.config.get_slot_duration() * MAX_WAIT_SLOTS;
                 match now.abs_diff(waiting.arrival_time) < max_wait {
                     true => self.requests.waiting.push(waiting),
@@ -152,7 +159,12 @@ impl SignerService {
     }
 
     /// Returns the label under which `waiting` is counted if its wait does not end.
-    fn find_wait_cause(&self, waiting: &WaitingRequest, now: Timestamp) -> Option<&'static str> {
+    fn find_wait_cause(
+        &self,
+        waiting: &WaitingRequest,
+        reports: &RequestReports,
+        now: Timestamp,
+    ) -> Option<&'static str> {
         let (slot, duty) = waiting.request.get_duty();
         if now < waiting.due_time {
             return Some(Refusal::WrongSlot.get_name());
@@ -176,8 +188,11 @@ impl SignerService {
         };
         let rank = get_rank(&waiting.report);
         let identity = self.sessions.get(&waiting.session_id).map(|session| session.identity);
-        let is_better =
-            |other: &Session| Some(other.identity) != identity && get_rank(&other.report) > rank;
+        // A node asks only once, so what it has learned since its own request is no reason to wait for it.
+        let is_better = |other: &Session| {
+            let report = reports.get(&((slot, duty), other.identity)).unwrap_or(&other.report);
+            Some(other.identity) != identity && get_rank(report) > rank
+        };
         // One node can claim any rank, so a minority only delays the request.
         if voters.is_confirmed(is_better)
             || (now < self.get_yield_end(waiting) && voters.iter_sessions().any(is_better))

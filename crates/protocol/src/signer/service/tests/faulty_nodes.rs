@@ -57,6 +57,15 @@ fn a_vote_that_was_signed_under_other_upgrades_is_not_sent_after_a_restart() {
 }
 
 #[test]
+fn requests_that_wait_for_a_starting_signer_are_not_outranked_by_their_own_nodes() {
+    let (mut harness, data) = (Harness::new(3), create_data(SLOT, 9, 1));
+    harness.restart();
+    NODES.into_iter().for_each(|node| _ = harness.exchange(node, request_vote(data, 0)));
+    harness.reports.fill(Some(NodeReport { is_head_full: true, ..create_report(9) }));
+    assert!(list_votes(&harness.run_until(SLOT, 4)).contains(&(0, data)));
+}
+
+#[test]
 fn two_waiting_nodes_with_wrong_clocks_do_not_stop_the_third() {
     for offset_ms in [-HOUR_MS, HOUR_MS] {
         let mut harness = Harness::new(3);
