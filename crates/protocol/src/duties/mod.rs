@@ -430,7 +430,9 @@ fn sign_slot_votes(
     let is_vote_due = voter.now >= config.get_slot_time(slot, VOTE_DEADLINE_TWELFTHS);
     let has_block = voter.chain.iter_blocks(slot).next().is_some();
     let needs_sync_vote = !has_sync_voted && (is_vote_due || !voter.signer.is_probe_slot(slot));
-    let needs_head_vote = (!has_voted || needs_sync_vote) && (has_block || is_vote_due);
+    // A separate signer delays the votes itself.
+    let needs_vote = !has_voted && (is_vote_due || !voter.signer.local.is_vote_probe_slot(slot));
+    let needs_head_vote = (needs_vote || needs_sync_vote) && (has_block || is_vote_due);
     if !needs_head_vote && (has_ptc_voted || !has_block) {
         return Ok(());
     }
@@ -439,9 +441,10 @@ fn sign_slot_votes(
         return Ok(());
     }
     if needs_head_vote && (head.slot == slot || is_vote_due) {
-        (progress.has_voted, progress.has_sync_voted) = (true, has_sync_voted || needs_sync_vote);
+        (progress.has_voted, progress.has_sync_voted) =
+            (has_voted || needs_vote, has_sync_voted || needs_sync_vote);
         let state = voter.chain.get_state(head.root, slot)?;
-        if !has_voted {
+        if needs_vote {
             progress.vote_request_time = Some(voter.now);
             sign_head_votes(voter, &state, head, slot)?;
         }

@@ -14,6 +14,9 @@ const MAX_OWN_MESSAGE_COUNT: usize = 512;
 const QUIET_SLOT_COUNT: Slot = 2;
 /// The first signing slots of a process, in about half of which it delays its sync vote.
 const PROBE_SLOT_COUNT: Slot = SLOTS_PER_EPOCH;
+/// The first slots of keys that can have started elsewhere too. A key has one committee vote in an epoch, which shows
+/// the other process with a probability of a half.
+const VOTE_PROBE_SLOT_COUNT: Slot = 8 * SLOTS_PER_EPOCH;
 
 #[derive(Debug, Default)]
 pub struct DuplicateDetector {
@@ -27,6 +30,8 @@ pub struct DuplicateDetector {
     /// Differs between two processes, even on copies of one keys directory.
     probe_seed: Timestamp,
     first_signing_slot: Option<Slot>,
+    /// When keys last began to sign after an observation, or from a copied record.
+    pub activation_slot: Option<Slot>,
 }
 
 impl DuplicateDetector {
@@ -94,8 +99,18 @@ impl DuplicateDetector {
     /// sign identical messages, so each sees the other only in a message that it has not signed yet.
     /// A sync vote is not slashable, and only the next block needs it.
     pub fn is_probe_slot(&mut self, slot: Slot) -> bool {
-        slot < *self.first_signing_slot.get_or_insert(slot) + PROBE_SLOT_COUNT
-            && hash_parts(&[&self.probe_seed.as_nanos().to_le_bytes(), &slot.to_le_bytes()])[0]
-                < 128
+        let is_new = slot < *self.first_signing_slot.get_or_insert(slot) + PROBE_SLOT_COUNT;
+        (is_new && self.draw_probe(slot)) || self.is_vote_probe_slot(slot)
+    }
+
+    /// Like `is_probe_slot`, for the committee votes. Two processes that observe one key together see nothing, and
+    /// most keys have no sync vote.
+    pub fn is_vote_probe_slot(&self, slot: Slot) -> bool {
+        self.activation_slot.is_some_and(|first| slot < first + VOTE_PROBE_SLOT_COUNT)
+            && self.draw_probe(slot)
+    }
+
+    fn draw_probe(&self, slot: Slot) -> bool {
+        hash_parts(&[&self.probe_seed.as_nanos().to_le_bytes(), &slot.to_le_bytes()])[0] < 128
     }
 }

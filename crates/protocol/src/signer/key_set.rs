@@ -117,8 +117,24 @@ impl Signer {
         Some(SignedVoluntaryExit { message, signature })
     }
 
-    /// Stops each key that another process signs with.
+    /// Like `is_probe_slot`, for the committee votes.
+    pub fn is_vote_probe_slot(&self, slot: Slot) -> bool {
+        self.detector.is_vote_probe_slot(slot)
+    }
+
+    /// Begins the probes of keys that are about to sign, and that another process can have received at the same time.
+    fn update_activation_slot(&mut self, permit: SigningPermit, clock_slot: Slot) {
+        let ends_observation = self.keys.iter_groups().any(|(bounds, _)| {
+            bounds.state == KeyState::Observed && bounds.min_target_epoch <= get_epoch(clock_slot)
+        });
+        let is_copy = self.origins.is_record_suspect && permit.last_lost_slot.is_some();
+        let slot = ends_observation.then_some(clock_slot).or(is_copy.then_some(permit.answer_slot));
+        self.detector.activation_slot = self.detector.activation_slot.max(slot);
+    }
+
+    /// Stops each key that another process signs with. Call it before the observed keys are activated.
     pub(super) fn stop_duplicates(&mut self, permit: SigningPermit, clock_slot: Slot) {
+        self.update_activation_slot(permit, clock_slot);
         let is_active = |index| has_state(&self.keys, index, KeyState::Active);
         let duplicates = self.detector.take_duplicates(permit.last_lost_slot, is_active);
         self.origins.is_record_suspect &=
@@ -150,7 +166,11 @@ impl Signer {
         let first_slot = match origin {
             Origin::Record => permit.answer_slot,
             Origin::Import { slot, has_history: true } => slot.max(permit.answer_slot),
-            Origin::Import { has_history: false, .. } => return,
+            // The other process can have observed them at the same time.
+            Origin::Import { has_history: false, .. } => {
+                let Some(slot) = self.detector.activation_slot else { return };
+                slot
+            }
         };
         if get_epoch(clock_slot) >= get_resume_epoch(first_slot) {
             return;
@@ -165,7 +185,13 @@ impl Signer {
             false => (indices.len() / (2 * SLOTS_PER_EPOCH as usize)).max(1),
         };
         if duplicates.count() > max_duplicate_count {
-            indices.into_iter().for_each(|index| self.keys.mark_duplicate(index));
+            // An observation finds each duplicate before the key signs.
+            let is_observed = matches!(origin, Origin::Import { has_history: false, .. });
+            for index in indices {
+                if !is_observed || has_state(&self.keys, index, KeyState::Active) {
+                    self.keys.mark_duplicate(index);
+                }
+            }
         }
     }
 }

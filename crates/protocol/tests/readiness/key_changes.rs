@@ -178,3 +178,24 @@ fn one_duplicate_stops_no_other_key_of_a_new_process() {
     network.run_slots(8);
     assert_eq!(network.get_node(0).get_key_list().duplicate_indices, [keys[0].index]);
 }
+
+#[test]
+fn keys_that_two_nodes_observe_together_stop_on_one_of_them() {
+    for key_count in [1, 40] {
+        let mut network = Network::new(&[100, 0, 0]);
+        network.run_slots(5);
+        // The start time is the seed of a process's probes.
+        network.start_node(2);
+        network.run_slots(5);
+        let state = network.get_snapshot(0).head_state.clone();
+        let seats = state.get_sync_committee_indices(11).unwrap();
+        let keys = network.hosts[0].keys.iter().filter(|key| !seats.contains(&key.index));
+        let keys = Vec::from_iter(keys.take(key_count).cloned());
+        remove_keys(&mut network, 0, &keys);
+        (1..3).for_each(|index| import_keys(&mut network, index, &keys, &Interchange::default()));
+        // They sign from slot 96 on.
+        network.run_slots(if key_count == 1 { 230 } else { 118 });
+        let counts = [1, 2].map(|index| count_duplicates(&network, index));
+        assert!(counts.contains(&key_count), "{counts:?} of {key_count} keys have stopped");
+    }
+}

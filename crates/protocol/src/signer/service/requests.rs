@@ -89,7 +89,10 @@ impl SignerService {
             true => config.get_slot_start(slot).max(now + session.get_clock_lead()),
             false => now,
         };
-        if duty == Duty::SyncVote && slot >= clock_slot && self.signer.is_probe_slot(slot) {
+        if slot >= clock_slot
+            && ((duty == Duty::SyncVote && self.signer.is_probe_slot(slot))
+                || (duty == Duty::Vote && self.signer.is_vote_probe_slot(slot)))
+        {
             due_time = due_time.max(config.get_slot_time(slot, VOTE_DEADLINE_TWELFTHS));
         }
         // Only blocks are large, so this bounds the memory of a session.

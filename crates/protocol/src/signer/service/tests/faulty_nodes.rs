@@ -125,3 +125,16 @@ fn signatures_of_exported_keys_neither_stop_the_others_nor_end_the_export() {
     assert!(!harness.signs_vote(create_data(SLOT + 130, 13, 1), 0));
     assert_eq!(harness.get_reason_name(), Some("exported"));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the hostile node has chosen the block")]
+    fn one_hostile_node_gets_no_sync_vote_for_a_block_that_the_others_lack() {
+        let mut harness = Harness::new(3);
+        harness.run_until(SLOT, 4);
+        let messages = harness.exchange(2, request_sync_vote(2));
+        assert!(messages.is_empty(), "the hostile node has chosen the block");
+    }
+}
