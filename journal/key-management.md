@@ -16,7 +16,7 @@ The keystores of one export share a salt, each with its own vector. One password
 
 ## What a history buys
 
-An interchange file can be stale, so it only replaces the two epochs of observation. The key still gets the fence of the clock: no target up to the current epoch, and no source below the previous one. On a healthy chain that is the next epoch. The fence's lead of two slots is left out of the target, or an import in an epoch's last two slots would wait for another epoch.
+An interchange file can be stale, so it only replaces the two epochs of observation, and since [F720](bugs/F720-second-key-move.md) only if it is recent. The key still gets the fence of the clock: no target up to the current epoch, and no source below the previous one. On a healthy chain that is the next epoch. The fence's lead of two slots is left out of the target, or an import in an epoch's last two slots would wait for another epoch.
 
 The record has one bound of blocks for all keys. A bound for each key would split the record's two groups into thousands. Raising the shared bound at the import could cost another key its block, so it rises when the key is activated, to a slot that has passed. A history far in the future is refused, because bounds are shared and merged.
 

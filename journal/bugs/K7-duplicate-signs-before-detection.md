@@ -18,3 +18,13 @@ every copy would break that promise, and two copies that start together would st
 
 An attempt let a copy sign only sync votes for 16 slots, whose random delays reveal another copy. Two connected copies that started 1 s apart then no longer both signed. It was not kept, because no restored node proposed in that time,
 and four tests of restores missed their deadlines. It cannot help copies that are cut off from each other, or have no sync committee seat.
+
+## Release 0.7.0
+
+Two connected nodes that observed one key together saw nothing. Without a sync committee seat they then signed identical votes, and nothing stopped either before their blocks differed.
+
+For 8 epochs after an observation ends, or after a start on a copied record, a process now delays its committee votes to the vote deadline in a random half of the slots. Each vote of a key then shows the other process with a probability of a half, and a batch stops as a whole. Unlike the attempt above, that costs no duty, since a vote at the deadline is timely.
+
+It shortens the exposure from unbounded to two epochs on average for one key, and to a few slots for a batch. A block in that time can still be slashable, and cut-off copies see nothing. Making every copy wait for two epochs, and stopping a cut-off minority, were not tried.
+
+Test: `keys_that_two_nodes_observe_together_stop_on_one_of_them`.
