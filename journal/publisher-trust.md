@@ -49,3 +49,5 @@ A liar that accepts at once looks like a local node that relays over the same up
 | Start each copy by its own node's last useful time | Behind an honest local node on a slow uplink, 4 of 6 reveals were late instead of 1 |
 | The same by the slowest node's time | That case is unchanged. A liar that accepts at once costs nothing. One that takes 90% of an honest upload's time still costs every bid |
 | That, and select the next node after an attested miss | Chosen. That liar costs at most three bids |
+
+At first one miss also ended the early copies. On saturated cores, a chance miss then selected the liar: 24 of 38 won payloads were included, against 40 of 40 in a run without a miss. Early copies now end only after every node has missed with them.

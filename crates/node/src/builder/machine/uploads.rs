@@ -55,7 +55,9 @@ pub(super) struct Uplink {
 #[derive(Default)]
 pub(super) struct FirstUpload {
     /// `None` selects the fastest one.
-    node: Option<usize>,
+    pub node: Option<usize>,
+    /// The proven misses, each of which has changed `node`.
+    miss_count: usize,
     /// The slot and the record of each payload whose inclusion is not yet known, and the node it relied on.
     unreviewed_uploads: VecDeque<(Slot, BidRecord, usize)>,
 }
@@ -157,6 +159,7 @@ impl BuilderMachine {
                     "the chain lacks a payload that was uploaded; the next node gets payloads first"
                 );
                 self.first_upload.node = Some(next_node);
+                self.first_upload.miss_count += 1;
                 uploads.clear();
             }
         }
@@ -219,10 +222,12 @@ impl BuilderMachine {
             None => reveal_time + slot_duration / 12,
         };
         // A copy that can still be in time does not wait for a confirmation until it no longer is. It
-        // can compete with the relay of a local node, so the longest duration counts, until one miss.
+        // can compete with the relay of a local node, so the longest duration counts. Once each node has
+        // missed with such copies, each is tried without them.
+        let cycle_index = self.first_upload.miss_count.saturating_sub(1) / self.nodes.len();
         let last_start_time = self
             .estimate_longest_duration(byte_count)
-            .filter(|it| first_node.is_none() && now + *it <= deadline)
+            .filter(|it| cycle_index.is_multiple_of(2) && now + *it <= deadline)
             .map_or(Timestamp::MAX, |it| deadline.saturating_sub(it + slot_duration / 12));
         let start_time = last_start_time.min(accept_time.max(reveal_time) + slot_duration / 12);
         let is_uploading = |it: &Transfer| matches!(it.pending_step, Some(UploadStep::Body { .. }));
@@ -341,7 +346,8 @@ impl BuilderMachine {
             (UploadStep::Body { is_ciphertext, byte_count, .. }, Ok(())) => {
                 transfer.holding =
                     if is_ciphertext { Holding::Ciphertext } else { Holding::Payload };
-                let FirstUpload { node: first_node, unreviewed_uploads } = &mut self.first_upload;
+                let FirstUpload { node: first_node, unreviewed_uploads, .. } =
+                    &mut self.first_upload;
                 if upload.first_accept_time.is_none()
                     && byte_count >= MIN_MEASURED_BYTES
                     && let Some(record) = self.ledger.progress.find_record(bid)

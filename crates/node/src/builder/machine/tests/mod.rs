@@ -263,6 +263,16 @@ fn quick_acceptance_does_not_make_the_copy_of_an_honest_node_late() {
     assert_eq!(harness.list_won_slots(), [[1, 2, 3], [1, 2, 3]]);
 }
 
+#[test]
+fn quick_acceptance_costs_no_reveal_after_the_honest_node_has_missed_one() {
+    let mut harness = start_publisher(&[Honest, Swallowing], 4, 4 << 20);
+    harness.uplink_bytes_per_second = 1e6;
+    harness.run_until(0.1);
+    harness.machine.first_upload.node = Some(1);
+    harness.run_until(5.0);
+    assert_eq!(harness.list_won_slots(), [[1, 2, 3, 4], [1, 2, 3, 4]]);
+}
+
 /// The uplink carries only one copy in time.
 #[test]
 fn node_whose_payload_the_chain_lacks_gets_the_next_ones_last() {
