@@ -95,6 +95,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [public-clients](public-clients.md): Light clients and builders outside loopback
 - [builder-machine](builder-machine.md): The builder as a state machine
 - [operation-pool](operation-pool.md): The operation pool
+- [publisher-trust](publisher-trust.md): What a publisher and a light client take from a node
 - [wallet](wallet.md): The wallet
 - [holder-lookup](holder-lookup.md): Finding the holders of a segment, and copies against erasure coding
 - [key-management](key-management.md): Keystores, histories and changes of keys
@@ -552,8 +553,8 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F641](bugs/F641-expired-payload-is-awaited.md): A node awaited payloads that had expired everywhere (fixed)
 - [F642](bugs/F642-four-pieces-a-round-trip.md): A joiner fetched four payload pieces in each round trip (fixed)
 - [F643](bugs/F643-read-before-the-anchor-spins.md): A read before the anchor kept the history thread busy (fixed)
-- [F660](bugs/F660-publisher-with-an-old-state-directory.md): A publisher with an old state directory repeats messages (a limit)
-- [F662](bugs/F662-publisher-falls-back-to-an-expiring-root.md): A publisher falls back to a root that then expires (open)
+- [F660](bugs/F660-publisher-with-an-old-state-directory.md): A publisher with an old state directory repeated messages (fixed)
+- [F662](bugs/F662-publisher-falls-back-to-an-expiring-root.md): A publisher falls back to a root that then expires (fixed)
 - [F680](bugs/F680-verify-deletes-blocks-after-an-upgrade.md): `history verify` deleted every block since an upgrade (fixed)
 - [F681](bugs/F681-joiner-bans-sources-of-a-late-signature.md): A joiner banned every source of its checkpoint's signature (fixed)
 - [F682](bugs/F682-signer-drops-delayed-sync-votes.md): A new signer dropped half of its sync votes beside self-built payloads (fixed)
@@ -606,3 +607,14 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K134](bugs/K134-simulator-bypasses-the-trust-period.md): The simulator bypassed the trust period (fixed)
 - [F834](bugs/F834-copies-without-stake-share-a-seed.md): Stakers that started from the directory of a node without stake all kept its seed (fixed)
 - [F882](bugs/F882-pool-routes-and-exit-events.md): The Beacon API's pools could not be listed, and exits had no event (fixed)
+- [F716](bugs/F716-publisher-deletes-files.md): A publisher deleted a user's files (fixed)
+- [F717](bugs/F717-completed-stream-is-not-synced.md): A power loss turned a confirmed stream into a `.partial` file again (fixed)
+- [F725](bugs/F725-old-builder-pays-without-revealing.md): A builder of 0.5.3 paid for payloads that it could not reveal (fixed)
+- [F726](bugs/F726-lying-node-wastes-funds.md): One lying node wasted a publisher's funds (fixed)
+- [F727](bugs/F727-rerun-republishes-input.md): A publisher that was killed at its exit published its input again (fixed)
+- [F750](bugs/F750-restarting-node-stops-counting.md): A liar decided alone while the honest node restarted (fixed)
+- [F751](bugs/F751-one-node-ends-publisher.md): One node's state ended a publisher (fixed)
+- [F752](bugs/F752-round-robin-starves-a-payload.md): A reader behind a round-robin proxy never got a payload (fixed)
+- [F900](bugs/F900-position-file-of-another-network.md): A position file skipped the first slots of another network (fixed)
+- [F901](bugs/F901-reader-expires-during-backlog.md): A reader expired during its backlog (fixed)
+- [K120](bugs/K120-root-of-version-1.md): A client with a root of version 1 could follow a fork that omits the upgrade (fixed)
