@@ -153,6 +153,8 @@ paths:
                           properties:
                             epoch: { $ref: "#/components/schemas/Uint64" }
                             digest: { $ref: "#/components/schemas/Root" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "410": { $ref: "#/components/responses/Gone" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /cassowary/v1/light_client/rules/{block_root}:
     get:

@@ -47,6 +47,7 @@ def test_successful_responses_conform(network: Network, path: str) -> None:
     operation = schemathesis.openapi.from_dict(load_document())[path]["GET"]
     head_slot = int(network.joiner.get_data("/cassowary/v1/status")["head"]["slot"])
     slots = [0, SLOTS_PER_EPOCH, SLOTS_PER_PERIOD // 2, 3 * SLOTS_PER_PERIOD]
+    validator = network.joiner.get_data("/eth/v1/beacon/states/head/validators/0")["validator"]
     cases: dict[str, list[dict[str, Any]]] = {
         HISTORY_SLOT: [{"path_parameters": {"slot": str(slot)}} for slot in slots],
         BID_PARENTS: [{"path_parameters": {"slot": str(head_slot + 2)}}],
@@ -58,6 +59,10 @@ def test_successful_responses_conform(network: Network, path: str) -> None:
         ],
         ACCOUNT: [{"path_parameters": {"public_key": network.account_key}}],
         f"{ACCOUNT}/proof": [{"path_parameters": {"public_key": network.account_key}}],
+        "/cassowary/v1/registrations/{public_key}": [
+            {"path_parameters": {"public_key": validator["pubkey"]}, "query": {"role": role}}
+            for role in ("validator", "builder")
+        ],
         "/cassowary/v1/history": [{"query": {"start_slot": "128", "count": 256}}],
     }
     for arguments in cases.get(path, [{}]):
