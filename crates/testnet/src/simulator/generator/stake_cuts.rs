@@ -45,10 +45,10 @@ pub fn generate_scenario(seed: u64) -> Scenario {
 mod tests {
     use crate::simulator::{Family, run_seed};
 
-    /// With a majority of only the older weights, both sides finalize in each of these runs.
+    /// Both sides finalize in the first run without `check_justification`, and in the second with only the older weights.
     #[test]
     fn one_side_finalizes_at_most_while_large_stakes_join_or_leave() {
-        for seed in [240, 241, 242] {
+        for seed in [223, 330, 332] {
             let report = run_seed(Family::StakeCuts, seed);
             assert_eq!(
                 report.violation, None,
