@@ -20,7 +20,21 @@ has fetched its share and has free disk. Each assumption fails in some real netw
 
 The announcements are forgeable, so they are only a further necessary condition. The plain bound that remained did not hold for full stakers: [F510](bugs/F510-false-announcements.md).
 
-An explicit number deletes without those conditions, since operators use it to free a disk. It still keeps the share.
+An explicit number needs no announcements, since operators use it to free a disk. It still keeps the share. [K110](bugs/K110-explicit-retention-deletes-the-last-copy.md) says when it needs the promise.
+
+## When a share is complete
+
+`share_complete` lets an operator delete a node, so it must never lag. It depends on the keys, the network's finality and the store, which three threads own ([F710](bugs/F710-share-complete-after-key-import.md), [F711](bugs/F711-share-complete-before-sync.md)).
+
+| Option | Result |
+| --- | --- |
+| Take it from the share's report | The report is up to 250 ms old. The coverage now computes the store's part at each commit |
+| Report the keys as unknown during each Keymanager task | Rejected on paper: every `GET` would withdraw the promise of a block. A separate flag clears only the completeness |
+| Pass the `ShareUpdate` in each job | Rejected on paper: jobs run in any order, so an older one could delete, or move the first archived slot back. Jobs read the newest under the store's lock |
+| Compare with the finalized segment only | It would not flap at a finalization, but sync imports finalized blocks without payloads, which the predecessor may hold alone |
+| Fetch older snapshots by the epoch timer too | Built and undone: a complete node then sent 9 further requests in a stall, and no promise needs them |
+
+Wrong guess: that only a staker's directory is cloned. A follower's is the likelier image ([F834](bugs/F834-copies-without-stake-share-a-seed.md)).
 
 ## Smaller choices
 

@@ -110,8 +110,8 @@ pub struct Arguments {
     /// served checkpoints. Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     block_retention: Option<Retention>,
-    /// Slots before the finalized checkpoint whose payloads are kept besides the share. A number deletes older ones
-    /// at once. `auto` keeps 8,192 slots, and deletes older ones only once other nodes keep them.
+    /// Slots before the finalized checkpoint whose payloads are kept besides the share. A lower number deletes older ones
+    /// at once, and later ones once the stake promises to keep them. `auto` keeps 8,192 slots, and deletes older ones only once other nodes keep them.
     /// Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     payload_retention: Option<Retention>,
