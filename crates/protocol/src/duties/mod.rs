@@ -341,7 +341,9 @@ impl Duties {
                 _ => pools.handle_gossip(chain, topic, &bytes, now)?,
             };
             // Another node of a separate signer can have asked for an invalid message.
-            if outcome == GossipOutcome::Accept || !self.has_separate_signer() {
+            // Peers would ban this node for one that its own pool rejects.
+            let is_rejected = matches!(outcome, GossipOutcome::Reject(_));
+            if outcome == GossipOutcome::Accept || !(self.has_separate_signer() || is_rejected) {
                 commands.push(NetworkCommand::Publish { topic, body: bytes.into() });
             }
         }
