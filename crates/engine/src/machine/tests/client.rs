@@ -80,6 +80,13 @@ impl ModelClient {
         self.chain.iter().take_while(has_state).count() as u64 - 1
     }
 
+    /// Returns whether an injected fault can make it reject `block`.
+    pub fn has_fault_for(&self, block: &ExecutionBlock) -> bool {
+        let fields = block.get_fields();
+        self.rejected_hashes.contains(&fields.block_hash)
+            || self.stateless_hashes.contains(&fields.parent_hash)
+    }
+
     pub fn drop_named_heads(&mut self) {
         (self.drops_named_head, self.last_sent_hash) = (true, Root::ZERO);
     }

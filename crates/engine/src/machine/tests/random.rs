@@ -196,6 +196,11 @@ fn run_seed(seed: u64) -> (u64, usize) {
     }
     let mut world = run.world;
     world.expect_convergence();
+    // Every false verdict has been revised, so no wrong content is excused any more.
+    world.run_two_slots();
+    world.misjudged_hashes.clear();
+    world.request_build(world.chain.view.head, run.slot + 1);
+    world.run_two_slots();
     (world.finalized_floor, world.build_results.values().filter(|is_built| **is_built).count())
 }
 

@@ -34,8 +34,8 @@ pub struct World {
     /// Whether each finished build has a content.
     pub build_results: HashMap<u64, bool>,
     last_content: Option<Vec<u8>>,
-    /// The valid blocks that the client has rejected. It builds on another parent while they are skipped.
-    misjudged_hashes: HashSet<Root>,
+    /// The valid blocks that the client has rejected through an injected fault. It builds on another parent while they are skipped.
+    pub misjudged_hashes: HashSet<Root>,
     /// For the next start of the machine.
     pub invalid_hashes: Vec<Root>,
 }
@@ -175,6 +175,7 @@ impl World {
                 let hash = block.get_fields().block_hash;
                 if matches!(&result, Ok(Response::Verdict(verdict)) if verdict.is_invalid())
                     && !self.chain.failing_hashes.contains(&hash)
+                    && self.client.has_fault_for(block)
                 {
                     self.misjudged_hashes.insert(hash);
                 }
