@@ -188,9 +188,9 @@ async fn file_with_a_damaged_epoch_is_refused_and_an_intact_one_then_joins() {
     let mut joiner =
         workspace.start_node("joiner", &format!("--checkpoint-file {EXPORT_FILE}")).await;
     let status = joiner.wait_for_status(has_finalized_anchor).await;
-    let anchor_id = BlockId::Slot(status.history.anchor_slot.unwrap());
-    let root = joiner.client.get_header(anchor_id).await.unwrap().root;
-    assert!(checkpoint.starts_with(&root.to_string()), "{checkpoint}");
+    let slot = status.history.anchor_slot.unwrap();
+    let root = joiner.client.get_header(BlockId::Slot(slot)).await.unwrap().root;
+    assert_eq!(format!("{root}:{}", slot.div_ceil(32)), checkpoint.trim());
 }
 
 #[tokio::test]

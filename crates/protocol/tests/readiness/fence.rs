@@ -199,10 +199,12 @@ fn crash_between_the_fences_of_the_node_and_its_keys_hides_no_clock_jump() {
     let mut network = Network::new(&[60, 40]);
     network.run_slots(140);
     network.stop_node(1);
+    // Without the jump, a pause that ends in its epoch would set no bound on sources.
+    network.run_slots(60);
     network.hosts[0].is_paused = true;
-    network.run_slots(100);
-    (network.hosts[0].is_paused, network.hosts[0].boot_offset_slots) = (false, -100);
-    network.run_steps(49);
+    network.run_slots(10);
+    (network.hosts[0].is_paused, network.hosts[0].boot_offset_slots) = (false, -10);
+    network.run_steps(24);
     assert_eq!(network.get_state_name(0), "peer_search");
     // The node's fence takes two writes of its marker, and the new clocks would be the third.
     network.hosts[0].markers.fail_after(3);

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use cassowary_node::builder::BuilderKey;
 use cassowary_state::{derive_builder_secret_key, derive_secret_key};
-use cassowary_storage::{HISTORY_DIRECTORY, KeyStore, create_marker_directory};
+use cassowary_storage::{HISTORY_DIRECTORY, KeyStore, create_marker_directory, write_consent};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{Checkpoint, GENESIS_FILE, KEY_HINTS_FILE, NetworkConfig, Rules, Schedule};
 use clap::ValueEnum;
@@ -49,6 +49,9 @@ impl Setup<'_> {
         let keys_path = keys_directory.canonicalize()?;
         if let Ok(path) = create_marker_directory(&keys_path, config.genesis_block_root) {
             fs::remove_dir_all(path)?;
+        }
+        if self.plan.get_class(process).accepts_copy {
+            write_consent(&create_marker_directory(&keys_path, config.genesis_block_root)?)?;
         }
         match (process.role, self.plan.get_class(process).has_history) {
             (Role::Node | Role::Hostile | Role::Relay, true) => {

@@ -22,6 +22,8 @@ const SPARSE_BLOCK_INTERVAL: usize = 7;
 /// The long chain has no block in these slots, which cover whole chunks.
 const EMPTY_SLOTS: std::ops::Range<Slot> = 700..7400;
 const UPGRADE_EPOCH: Epoch = SLOTS_PER_PERIOD / SLOTS_PER_EPOCH;
+/// The withdrawal delay of `FixtureKind::Staking` after its upgrade.
+pub const STAKING_DELAY_EPOCHS: Epoch = 8;
 /// The validators that a run under version 2 may register.
 const MAX_NEW_VALIDATOR_COUNT: usize = 8;
 /// With `LARGE_STAKE_INCREMENTS`, either group of validators has over twice the stake before it.
@@ -168,7 +170,10 @@ impl Fixture {
         if kind.has_upgrade() {
             let changes = [
                 // A fast clock or an empty data directory can make a start exceed the shorter trust period.
-                ("withdrawal_delay_epochs", if kind == FixtureKind::Staking { 8 } else { 512 }),
+                (
+                    "withdrawal_delay_epochs",
+                    if kind == FixtureKind::Staking { STAKING_DELAY_EPOCHS } else { 512 },
+                ),
                 ("genesis_time", GENESIS_TIME),
                 ("slot_duration_ms", options.slot_duration_ms),
             ];

@@ -24,6 +24,10 @@ fn node_that_is_restored_while_finality_is_late_reports_at_the_next_finalization
     for is_data_lost in [false, true] {
         let mut network = restore_while_finality_is_late(is_data_lost);
         assert_eq!(network.get_state_name(0), "fence");
+        assert!(network.hosts[0].first_snapshot.is_none());
+        // The restore is in slot 195. The chain meets the bound on sources, so the keys resume after the fence's slot.
+        let mut votes = network.hosts[0].votes.iter().map(|it| it.0).filter(|it| it.slot > 195);
+        assert!(votes.all(|data| data.slot > 197 && data.source.epoch == 5));
         network.run_slots(225 - network.get_slot());
         assert_eq!(get_first_report(&network, 0), (224, 5), "{is_data_lost}");
     }

@@ -61,6 +61,8 @@ pub struct NodeClass {
     pub upload_mbit: Option<u64>,
     pub download_mbit: Option<u64>,
     pub accepts_inbound: bool,
+    /// Whether `keys accept-copy` precedes the first start, which a joiner needs while finality stalls.
+    pub accepts_copy: bool,
     /// Limit of each member's peak resident memory (P7). It defaults to that of the validator count.
     pub memory_limit_mib: Option<u64>,
     /// The traffic on each member's API.
@@ -110,6 +112,7 @@ impl NodeClass {
             upload_mbit: None,
             download_mbit: None,
             accepts_inbound: true,
+            accepts_copy: false,
             memory_limit_mib: None,
             light_clients: LightClientLoad::default(),
             read_back_slot: None,

@@ -340,15 +340,22 @@ impl Host {
 
     /// Returns the restart that follows `error`, if the node is allowed to stop with it.
     fn find_expected_exit(&mut self, error: &anyhow::Error, world: &mut World) -> Option<Crash> {
-        if let Some(ProtocolError::TrustExpired(_)) = error.downcast_ref() {
-            // On a right clock, the operator gives a recent `--checkpoint`, which has to suffice.
-            let checkpoint = Some(world.checker.get_finalized_checkpoint(0));
-            if self.clock_offset_ms > 0 {
+        if let Some(ProtocolError::TrustExpired(expiry)) = error.downcast_ref() {
+            // Only this fixture's withdrawal delay is short enough for a run to exceed it.
+            let is_short = world.scenario.fixture == super::fixture::FixtureKind::Staking;
+            let delay_epochs = Some(super::fixture::STAKING_DELAY_EPOCHS).filter(|_| is_short)?;
+            let delay_slots = cassowary_types::get_start_slot(delay_epochs);
+            let delay_ms = delay_slots * world.fixture.config.slot_duration_ms;
+            // The operator of an old or empty directory gives a recent `--checkpoint`, which has to suffice.
+            let checkpoint = world.checker.get_finalized_checkpoint(0);
+            if self.clock_offset_ms >= delay_ms as i64 {
                 world.network.counters.increment("expired_starts_on_fast_clocks");
-            } else if std::mem::replace(&mut self.checkpoint, checkpoint) == checkpoint {
-                return None;
-            } else {
+            } else if expiry.trusted_epoch + delay_epochs < checkpoint.epoch
+                && self.checkpoint.replace(checkpoint) != Some(checkpoint)
+            {
                 world.network.counters.increment("expired_starts");
+            } else {
+                return None;
             }
             return Some(Crash { is_key_removed: self.is_key_removed, ..Crash::EXIT });
         }
