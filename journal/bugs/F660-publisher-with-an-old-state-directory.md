@@ -17,6 +17,9 @@ The walk of a branch and the history records now cover every slot since the last
 **Cost.** A start reads one history record for each slot since the directory's last run, and bids only after that: 113 requests to each node after a day. Copies of one directory refuse each other's payloads.
 A generating builder with the same key matches the nonce with one bid in a million, which causes a refusal.
 
-**What remains.** A lost directory equals a second publisher with the same key and input, which must publish. A winning bid whose payload was not included and whose record was lost is missing from `--max-spend`.
+**Gaps of the first fix,** from an independent model-run test. A backup that was extracted over the directory left a newer file, whose checked slot hid the loss: each file now records the others' number of saves, and a lower sum is refused, so removing a progress file is too.
+A backup of 0.6.0 got a new nonce: it now derives from a stored stream ID. A first slot that is still in the future is replaced by the stored root's. The tests are in `builder/directory.rs`.
+
+**What remains.** A backup of 0.6.0 without a progress file is a new directory. A backup from before the first checked slot, taken on a fast clock, misses the slots up to that clock's once they have passed. A lost directory equals a second publisher with the same key and input, which must publish. A winning bid whose payload was not included and whose record was lost is missing from `--max-spend`.
 
 **Tests.** `restored_directory_is_refused_and_the_newest_one_continues`, `backup_from_before_an_input_is_refused_until_its_nonce_is_removed`, `restored_progress_gets_no_bid_on_a_branch_with_its_lost_payloads`, and a restored publisher in the simulator's `publishing` family.

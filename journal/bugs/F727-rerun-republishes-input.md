@@ -10,4 +10,4 @@ A file is named by its first message, which different inputs can share. A finger
 
 **Cost.** A repetition needs another directory. An input that shares a prefix with a completed one gets no bid until up to twice that prefix is read, and is refused if that fills the spool's 4 GiB. Each completed input keeps under 1 KB.
 
-**Test.** `completed_input_is_refused_and_others_with_its_first_message_are_published`, `fingerprints_show_a_difference_by_twice_the_common_length`.
+**Test.** `completed_stream_is_refused_also_without_its_end`, for a rerun that adds `--keep-progress`, which a further test found. `completed_input_is_refused_and_others_with_its_first_message_are_published`, `fingerprints_show_a_difference_by_twice_the_common_length`.

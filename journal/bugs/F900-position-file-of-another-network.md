@@ -4,7 +4,7 @@
 
 **Cause.** The file had only slots.
 
-**Fix.** It also has the operator's root and the first and last block of the output. Under another root, the reader proves those blocks first, and refuses the file if they differ. Starting anew, as `--state` does, would repeat everything after each renewal of an expired root.
+**Fix.** It also has the first and last block of the output. Each start proves those blocks first, and refuses the file if they differ. Checking only under another trusted root missed a second launch of one genesis state, as a further test found. Starting anew, as `--state` does, would repeat everything after each renewal of an expired root.
 
 **Cost.** Up to two requests. A file of 0.6.0 is checked only after its next write.
 

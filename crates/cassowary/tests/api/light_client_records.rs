@@ -37,6 +37,14 @@ async fn position_file_continues_from_another_root_only_on_its_own_network() {
     let output = run_reader(&node, node.chain.get_finalized().root, "70").await;
     assert!(output.status.success() && output.stdout.starts_with(b"verified slot=10 "));
     assert_failure(run_reader(&other_node, other_root, "80").await, "another network");
+
+    // A second launch of one genesis state has the same root, and other blocks.
+    let root = node.chain.get_finalized().root;
+    let mut position: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    position["chain"]["blocks"][1][1] = other_root.to_string().into();
+    std::fs::write(&path, position.to_string()).unwrap();
+    assert_failure(run_reader(&node, root, "80").await, "another network");
 }
 
 #[tokio::test]

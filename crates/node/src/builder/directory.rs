@@ -3,7 +3,7 @@
 //! Each of its bids has its nonce, and is recorded before the payload leaves. A chain that includes a
 //! payload with that nonce and no record therefore proves that the directory has lost records.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -30,6 +30,9 @@ pub struct DirectoryState {
     /// The roots of the unsettled bids of the other inputs.
     #[serde(skip)]
     pub(super) other_bids: BTreeSet<Root>,
+    /// The sum of the other inputs' `Progress::save_count`.
+    #[serde(skip)]
+    pub(super) other_save_count: u64,
 }
 
 /// Each key and launch has its own nonce.
@@ -51,48 +54,129 @@ fn is_progress_path(path: &Path) -> bool {
     name.is_some_and(|hash| hash.parse::<Root>().is_ok())
 }
 
+fn read_files(directory: &Path) -> io::Result<BTreeMap<PathBuf, Progress>> {
+    let mut files = BTreeMap::new();
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        match is_progress_path(&path).then(|| read_progress_file(&path)) {
+            Some(Ok(progress)) => files.extend(progress.map(|it| (path, it))),
+            // It then counts as removed, which can only cause a refusal.
+            Some(Err(error)) => {
+                tracing::warn!(path = %path.display(), %error, "cannot read a progress file")
+            }
+            None => {}
+        }
+    }
+    Ok(files)
+}
+
 impl DirectoryState {
     pub fn new(random_number: u64, first_slot: Slot) -> Self {
         Self { nonce: BidNonce::new(random_number), first_slot, ..Self::default() }
     }
 
-    /// Reads or durably creates the nonce, and reads every progress file but `own_path`.
+    /// Reads or durably creates the nonce, and reads every progress file. `proven_slot` is that of the
+    /// directory's stored root, which precedes any bid that the directory has lost.
     pub(super) fn load(
         directory: &Path,
         signer: &PayloadSigner,
         own_path: &Path,
+        proven_slot: Slot,
     ) -> io::Result<Self> {
-        let nonce_path = get_nonce_path(directory, signer);
+        let (nonce_path, files) = (get_nonce_path(directory, signer), read_files(directory)?);
+        let next_slot = signer.config.get_slot_at(read_system_time()) + 1;
         let mut state = match read_state_file(&nonce_path, NONCE_FORMAT_VERSION)? {
             Some(state) => state,
             None => {
-                let slot = signer.config.get_slot_at(read_system_time()) + 1;
-                let state = Self::new(rand::random(), slot);
+                // Each restore of a directory of release 0.6.0 has to get the same nonce.
+                let is_of_earlier_release = files.values().all(|it| it.nonce.is_none());
+                let stream_id = files.values().map(|it| it.stream_id).find(|id| *id != 0);
+                let state = match stream_id.filter(|_| is_of_earlier_release) {
+                    Some(stream_id) => Self::new(stream_id, proven_slot),
+                    None => Self::new(rand::random(), next_slot),
+                };
                 write_state_file(&nonce_path, NONCE_FORMAT_VERSION, &state)?;
                 state
             }
         };
         // The last process may have died before a rename was durable.
         sync_parent_directory(&nonce_path)?;
-        for entry in std::fs::read_dir(directory)? {
-            let path = entry?.path();
-            if path != own_path && is_progress_path(&path) {
-                match read_progress_file(&path) {
-                    Ok(progress) => progress.iter().for_each(|it| state.add_other_input(it)),
-                    // Its bids then count as unknown, which can only cause a refusal.
-                    Err(error) => {
-                        tracing::warn!(path = %path.display(), %error, "cannot read a progress file")
-                    }
-                }
+        // The clock was ahead when the nonce was drawn.
+        if state.first_slot > next_slot {
+            state.first_slot = proven_slot;
+        }
+        let nonce = Some(state.nonce);
+        let files = Vec::from_iter(files.iter().filter(|(_, it)| it.nonce == nonce));
+        let save_count = files.iter().map(|(_, it)| it.save_count).fold(0, u64::saturating_add);
+        for (path, progress) in files {
+            // Its `checked_slot` would hide the payloads that an older file has lost.
+            if progress.save_count.saturating_add(progress.other_save_count) > save_count {
+                return Err(io::Error::other(format!(
+                    "{} is newer than another progress file, which was restored from a backup or \
+                     removed; restore the newest files, or remove this nonce if no older file is of \
+                     this input",
+                    path.display()
+                )));
+            }
+            if path != own_path {
+                state.add_other_input(progress);
             }
         }
         Ok(state)
     }
 
     fn add_other_input(&mut self, progress: &Progress) {
-        if progress.nonce == Some(self.nonce) {
-            self.checked_slot = self.checked_slot.max(progress.checked_slot);
-            self.other_bids.extend(progress.bids.values().flat_map(|records| records.keys()));
+        self.checked_slot = self.checked_slot.max(progress.checked_slot);
+        self.other_save_count = self.other_save_count.saturating_add(progress.save_count);
+        self.other_bids.extend(progress.bids.values().flat_map(|records| records.keys()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::{ChainBuilder, derive_builder_secret_key};
+
+    use super::*;
+    use crate::builder::BuilderKey;
+
+    fn load_state(directory: &Path) -> io::Result<DirectoryState> {
+        let config = ChainBuilder::new(1, 64).get_config().clone();
+        let key = BuilderKey { builder_index: 0, secret_key: derive_builder_secret_key(1, 0) };
+        DirectoryState::load(directory, &PayloadSigner { config, key }, Path::new(""), 5)
+    }
+
+    fn write_progress(directory: &Path, name_byte: u8, progress: &Progress) {
+        let path = directory.join(format!("{:x}.json", Root::repeat_byte(name_byte)));
+        write_state_file(&path, PROGRESS_FORMAT_VERSION, progress).unwrap();
+    }
+
+    #[test]
+    fn file_that_is_older_than_another_one_knows_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, nonce) = (directory.path(), Some(load_state(directory.path()).unwrap().nonce));
+        write_progress(path, 1, &Progress { nonce, other_save_count: 3, ..Progress::default() });
+        for (save_count, is_refused) in [(3, false), (2, true), (4, false)] {
+            write_progress(path, 2, &Progress { nonce, save_count, ..Progress::default() });
+            assert_eq!(load_state(path).is_err(), is_refused);
         }
+    }
+
+    #[test]
+    fn copies_of_a_directory_of_release_0_6_0_get_one_nonce() {
+        let [first, second] = [(); 2].map(|()| {
+            let directory = tempfile::tempdir().unwrap();
+            write_progress(directory.path(), 1, &Progress::new(0, 7));
+            load_state(directory.path()).unwrap()
+        });
+        assert_eq!((first.nonce, first.first_slot), (second.nonce, 5));
+    }
+
+    #[test]
+    fn first_slot_of_a_fast_clock_is_replaced_by_the_proven_one() {
+        let directory = tempfile::tempdir().unwrap();
+        load_state(directory.path()).unwrap();
+        let path = directory.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        write_state_file(&path, NONCE_FORMAT_VERSION, &DirectoryState::new(7, Slot::MAX)).unwrap();
+        assert_eq!(load_state(directory.path()).unwrap().first_slot, 5);
     }
 }

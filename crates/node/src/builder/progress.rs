@@ -124,6 +124,12 @@ pub struct Progress {
     /// until a slot has been checked.
     #[serde(default)]
     pub(super) checked_slot: Slot,
+    /// The saves of this file.
+    #[serde(default)]
+    pub(super) save_count: u64,
+    /// The sum of the other files' `save_count` when this one was written.
+    #[serde(default)]
+    pub(super) other_save_count: u64,
     /// The inputs with the same first item that were completed earlier.
     #[serde(default)]
     pub(super) completed_inputs: Vec<Fingerprint>,
@@ -144,8 +150,23 @@ impl Progress {
 
     /// Returns the progress of the next input with the same first item.
     pub(super) fn start_next_input(self, stream_id: u64) -> Self {
-        let Self { genesis_time, nonce, checked_slot, completed_inputs, .. } = self;
-        Self { nonce, checked_slot, completed_inputs, ..Self::new(genesis_time, stream_id) }
+        let Self {
+            genesis_time,
+            nonce,
+            checked_slot,
+            save_count,
+            other_save_count,
+            completed_inputs,
+            ..
+        } = self;
+        Self {
+            nonce,
+            checked_slot,
+            save_count,
+            other_save_count,
+            completed_inputs,
+            ..Self::new(genesis_time, stream_id)
+        }
     }
 
     pub(super) fn get_finalized_position(&self) -> Position {

@@ -174,7 +174,15 @@ impl Publication {
             let progress = progress.ok_or(io::ErrorKind::NotFound)?;
             let mut progress = progress.start_next_input(rand::random());
             progress.completed_inputs.extend(is_recorded.then_some(fingerprint));
-            write_state_file(&file.path, PROGRESS_FORMAT_VERSION, &progress)
+            let is_replaced = || read_progress_file(&file.path).is_ok_and(|it| it.as_ref() == Some(&progress));
+            match write_state_file(&file.path, PROGRESS_FORMAT_VERSION, &progress) {
+                // An error would make the caller repeat an input that can no longer be continued.
+                Err(error) if is_replaced() => {
+                    tracing::warn!(path = %file.path.display(), %error, "cannot sync a progress file");
+                    Ok(())
+                }
+                result => result,
+            }
         });
         result.map_err(|cause| file.describe_error(cause))
     }
@@ -255,13 +263,17 @@ async fn publish_input(
     let progress =
         read_progress(&file.path, config.genesis_time).map_err(|it| file.describe_error(it))?;
     let nonce_path = get_nonce_path(&state_directory, &signer);
-    let directory = DirectoryState::load(&state_directory, &signer, &file.path)
-        .map_err(|cause| PublishError::NonceFile { path: nonce_path.clone(), cause })?;
+    let trusted_roots =
+        TrustedRoots::load(&state_directory, trusted_root, policy.accepts_old_checkpoint(), config);
+    let directory =
+        DirectoryState::load(&state_directory, &signer, &file.path, trusted_roots.stored_slot)
+            .map_err(|cause| PublishError::NonceFile { path: nonce_path.clone(), cause })?;
     let stream_id = progress.stream_id;
     let layout = if is_packed { Layout::Packed { stream_id } } else { Layout::Single };
     let spool = Arc::new(Spool::new(disk, layout, seed).map_err(PublishError::Spool)?);
     restore_spool(&spool, &mut input, &progress, &file.path).await?;
-    refuse_repeated_input(&spool, &mut input, &progress.completed_inputs, &file.path).await?;
+    refuse_repeated_input(&spool, &mut input, &progress.completed_inputs, is_packed, &file.path)
+        .await?;
     if is_packed {
         tracing::info!(stream_id = format!("{stream_id:016x}"), "publishing a packed stream");
     }
@@ -278,12 +290,7 @@ async fn publish_input(
         offered_sender.send_replace(progress.offered_count);
         Ok(())
     });
-    let trusted_roots = Some(TrustedRoots::load(
-        &state_directory,
-        trusted_root,
-        policy.accepts_old_checkpoint(),
-        config,
-    ));
+    let trusted_roots = Some(trusted_roots);
     let driver =
         Driver { signer: signer.into(), policy, source: spool.clone(), nodes, trusted_roots };
     let published_input = PublishedInput { progress, directory };
@@ -307,6 +314,7 @@ async fn refuse_repeated_input(
     spool: &Arc<Spool>,
     input: &mut Input,
     completed_inputs: &[Fingerprint],
+    is_packed: bool,
     path: &Path,
 ) -> Result<(), PublishError> {
     if !completed_inputs.is_empty() {
@@ -318,8 +326,12 @@ async fn refuse_repeated_input(
             return Ok(());
         }
         let items = input.read_batch(u64::MAX).await?;
+        // A stream that may grow lacks the item that ends it.
+        let is_equal = |it: &Fingerprint| {
+            *it == fingerprint || (is_packed && it.is_ended_stream_of(&fingerprint))
+        };
         match items.is_empty() {
-            true if !completed_inputs.contains(&fingerprint) => return Ok(()),
+            true if !completed_inputs.iter().any(is_equal) => return Ok(()),
             false if spool.has_capacity(u64::MAX) => push_items(spool, items, 0).await?,
             _ => return Err(PublishError::RepeatedInput(path.into())),
         }
@@ -380,5 +392,21 @@ mod tests {
         write_state_file(&path, PROGRESS_FORMAT_VERSION, &progress).unwrap();
         let error = read_progress(&path, 2).unwrap_err();
         assert!(error.to_string().contains("genesis_time is 1, expected 2"), "{error}");
+    }
+
+    #[tokio::test]
+    async fn completed_stream_is_refused_also_without_its_end() {
+        let create_spool = || {
+            let disk = Arc::<cassowary_storage::MemoryDisk>::default();
+            Arc::new(Spool::new(disk, Layout::Packed { stream_id: 0 }, Root::ZERO).unwrap())
+        };
+        let (first, second) = (create_spool(), create_spool());
+        push_items(&first, vec!["a".into(), Bytes::new()], 0).await.unwrap();
+        second.push_item(b"a", 0).unwrap();
+        let mut input = Input { contents: mpsc::channel(1).1, next_item: None };
+        let completed_inputs = [first.get_fingerprint()];
+        let result =
+            refuse_repeated_input(&second, &mut input, &completed_inputs, true, Path::new(""));
+        assert!(matches!(result.await, Err(PublishError::RepeatedInput(_))));
     }
 }

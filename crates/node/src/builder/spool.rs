@@ -72,6 +72,11 @@ pub(super) struct Fingerprint {
 }
 
 impl Fingerprint {
+    /// Returns whether the sequence is that of `prefix`, and the empty item that ends a stream.
+    pub fn is_ended_stream_of(&self, prefix: &Self) -> bool {
+        self.digest == compute_next_digest(prefix.digest, &[])
+    }
+
     /// Returns `false` if the sequence provably does not start with that of `prefix`.
     pub fn may_start_with(&self, prefix: &Self) -> bool {
         self == prefix

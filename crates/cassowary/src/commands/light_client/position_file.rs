@@ -23,8 +23,6 @@ pub struct Position {
 /// Identifies the chain whose slots have been output.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ChainIdentity {
-    /// The operator's root. Another one can be of the same chain.
-    pub trusted_root: Root,
     /// The slot and the block root of the first and of the last record.
     pub blocks: [(Slot, Root); 2],
 }
@@ -46,11 +44,11 @@ impl Position {
         Ok(stored.unwrap_or(Self { from_slot, builder_index, next_slot: from_slot, chain: None }))
     }
 
-    /// Moves past `record`, which was proven from the operator's `trusted_root`.
-    pub fn advance(&mut self, record: &HistoryRecord, trusted_root: Root) {
+    /// Moves past the verified `record`.
+    pub fn advance(&mut self, record: &HistoryRecord) {
         let block = (record.slot, record.header.tree_hash_root());
         let first_block = self.chain.map_or(block, |chain| chain.blocks[0]);
-        self.chain = Some(ChainIdentity { trusted_root, blocks: [first_block, block] });
+        self.chain = Some(ChainIdentity { blocks: [first_block, block] });
         self.next_slot = record.slot + 1;
     }
 

@@ -10,7 +10,7 @@ use super::state_file::SavedState;
 pub struct Progress<'a> {
     arguments: &'a Arguments,
     pub follower: Follower,
-    pub state: SavedState,
+    state: SavedState,
     /// The slots of the last finalized and optimistic lines, if headers are printed.
     printed_slots: Option<[Slot; 2]>,
     finalized_count: u64,

@@ -130,14 +130,11 @@ impl LightClient<'_> {
     pub async fn print_records(&mut self, first_slot: Slot, last_slot: Slot) -> anyhow::Result<()> {
         let position_path = self.arguments.position_file.as_deref();
         let mut position = Position::load(position_path, first_slot, self.arguments.builder)?;
-        let trusted_root = self.progress.get_mut().state.trusted_root;
         let mut header = self.progress.get_mut().follower.get_finalized_header();
         if position.next_slot >= header.slot {
             tracing::info!("following the chain until slot {} is finalized", position.next_slot);
         }
-        if let Some((path, chain)) = position_path.zip(position.chain)
-            && chain.trusted_root != trusted_root
-        {
+        if let Some((path, chain)) = position_path.zip(position.chain) {
             self.check_chain(chain, path, &mut header).await?;
         }
         while position.next_slot <= last_slot {
@@ -146,7 +143,7 @@ impl LightClient<'_> {
             }
             let records = self.fetch_records(position.next_slot, last_slot, &mut header).await?;
             output_records(self.arguments, &mut self.servers, &records).await?;
-            records.iter().for_each(|record| position.advance(record, trusted_root));
+            records.iter().for_each(|record| position.advance(record));
             position_path.iter().try_for_each(|path| position.save(path))?;
         }
         Ok(())

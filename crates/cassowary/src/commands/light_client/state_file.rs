@@ -12,7 +12,7 @@ const FORMAT_VERSION: u32 = 1;
 #[derive(Serialize, Deserialize)]
 pub struct SavedState {
     /// The operator's root, from which `finalized_root` was reached.
-    pub trusted_root: Root,
+    trusted_root: Root,
     pub finalized_root: Root,
 }
 

@@ -45,6 +45,7 @@ impl Ledger {
             progress.checked_slot = 0;
         }
         progress.checked_slot = progress.checked_slot.max(directory.checked_slot);
+        progress.other_save_count = directory.other_save_count;
         let directory = Some(directory);
         Self {
             progress,
@@ -104,6 +105,7 @@ impl Ledger {
         }
         (self.save_start_time, self.has_unsaved_change) = (Some(monotonic), false);
         self.save_number += 1;
+        self.progress.save_count += 1;
         Some(self.progress.clone())
     }
 
