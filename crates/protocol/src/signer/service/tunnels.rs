@@ -35,9 +35,14 @@ impl SignerService {
     pub(super) fn update_lagging_nodes(&mut self, now: Timestamp) {
         let voters = Voters::select(&self.sessions, &self.config, now);
         let best_slot = voters.iter_sessions().map(|it| it.report.head_slot).max().unwrap_or(0);
-        for Session { report, remaining_tunnel_slots, .. } in self.sessions.values_mut() {
+        let max_report_age = 2 * self.config.get_slot_duration();
+        for Session { report, report_time, remaining_tunnel_slots, .. } in
+            self.sessions.values_mut()
+        {
+            // A paused node still has its peers.
+            let is_running = report_time.is_some_and(|time| now.abs_diff(time) < max_report_age);
             let is_lagging = best_slot.saturating_sub(report.head_slot) > MAX_HEAD_LAG_SLOTS;
-            *remaining_tunnel_slots = match report.has_answer && is_lagging {
+            *remaining_tunnel_slots = match is_running && report.has_answer && is_lagging {
                 true => SLOTS_PER_EPOCH,
                 false => remaining_tunnel_slots.saturating_sub(1),
             };

@@ -66,6 +66,21 @@ fn requests_that_wait_for_a_starting_signer_are_not_outranked_by_their_own_nodes
 }
 
 #[test]
+fn a_node_whose_head_lags_gets_a_tunnel_unless_it_was_only_paused() {
+    for is_paused in [false, true] {
+        let mut harness = Harness::new(3);
+        for slot in SLOT..SLOT + 10 {
+            let report = NodeReport { head_slot: slot, ..create_report(9) };
+            let first_index = usize::from((SLOT + 1..SLOT + 9).contains(&slot));
+            harness.reports[0].take_if(|_| is_paused);
+            harness.reports[first_index..].fill(Some(report));
+            harness.run_until(slot + 1, 0);
+        }
+        assert_eq!(harness.service.sessions[&0].needs_tunnel(), !is_paused);
+    }
+}
+
+#[test]
 fn two_waiting_nodes_with_wrong_clocks_do_not_stop_the_third() {
     for offset_ms in [-HOUR_MS, HOUR_MS] {
         let mut harness = Harness::new(3);
