@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cassowary_storage::{LastCurrent, get_max_source_epoch};
+use cassowary_storage::LastCurrent;
 use cassowary_types::{
     Epoch, Head, NetworkConfig, Root, Slot, Timestamp, get_epoch, get_start_slot,
 };
@@ -67,14 +67,13 @@ impl Clocks {
     }
 
     /// Returns whether the votes of such a copy can have raised its source. They do so in the epoch after their target. A
-    /// copy votes in the epoch of `last` only if the chain, which now justifies `justified_epoch`, was finalizing.
+    /// copy votes in the epoch of `last` only if the network was finalizing. Only a new answer can show that it `was_stalled`.
     pub fn allows_higher_source(
         self,
         config: &NetworkConfig,
         last: LastCurrent,
-        justified_epoch: Epoch,
+        was_stalled: bool,
     ) -> bool {
-        let was_stalled = justified_epoch < get_max_source_epoch(last.slot);
         let epoch = get_epoch(self.get_later_slot(config, last) + MAX_CLOCK_LEAD_SLOTS);
         epoch > get_epoch(last.slot) + Epoch::from(was_stalled)
     }

@@ -1,6 +1,6 @@
 //! One wait for an answer: from a start, a pause or a clock jump until the node holds the chain of a majority.
 
-use cassowary_storage::{LastCurrent, SlashingProtection};
+use cassowary_storage::{LastCurrent, SlashingProtection, get_max_source_epoch};
 use cassowary_types::constants::SYNC_COMMITTEE_SIZE;
 use cassowary_types::{Checkpoint, Root, Slot, Timestamp};
 
@@ -163,8 +163,8 @@ impl Wait {
     /// seen needs a member of each other third of the stake. A node that is only returning can lack it just as this one.
     fn confirms_marker(&self, chain: &Chain, keys: &SlashingProtection) -> bool {
         let Some(last) = self.last_current else { return true };
-        let justified_epoch = get_head_justified_epoch(chain);
-        if !self.start_clocks.allows_higher_source(chain.get_config(), last, justified_epoch) {
+        let was_stalled = get_head_justified_epoch(chain) < get_max_source_epoch(last.slot);
+        if !self.start_clocks.allows_higher_source(chain.get_config(), last, was_stalled) {
             return true;
         }
         let stake = self.get_stake();

@@ -193,9 +193,9 @@ impl SignerService {
             let blocks = report.recent_blocks.iter().map(|it| (it.slot, it.seat_count.into()));
             count_running_seats(blocks, last, config.get_slot_at(now)) as u64
         });
-        let justified_epoch = voters.find_confirmed_epoch(|report| report.justified_epoch);
+        // A node keeps its answer while it is cut off, so its stall need not be the network's.
         3 * seat_count > SYNC_COMMITTEE_SIZE as u64
-            || !clocks.allows_higher_source(config, last, justified_epoch)
+            || !clocks.allows_higher_source(config, last, false)
     }
 
     /// Records the fence unless the record is current. The clock is up to `clock_lag` behind those of the nodes.

@@ -417,6 +417,21 @@ fn a_long_stop_sets_a_fence_unless_other_validators_have_extended_the_chain() {
     }
 }
 
+/// The nodes keep their old answers while they are cut off, and a copy can have voted beside the network.
+#[test]
+fn a_stall_of_the_nodes_does_not_confirm_a_marker_of_the_previous_epoch() {
+    let mut harness = Harness::new(1);
+    let (duration, time) =
+        (harness.config.get_slot_duration() * 40, harness.boot_clock.read_time());
+    harness.now += duration;
+    harness.boot_clock.set_time(BootTime { elapsed: time.elapsed + duration, ..time });
+    harness.reports = NODES.map(|_| Some(create_report(5)));
+    harness.restart();
+    harness.run_until(SLOT + 70, 0);
+    assert!(!harness.signs_vote(create_data(SLOT + 70, 5, 1), 0));
+    assert_eq!(harness.get_reason_name(), Some("fence"));
+}
+
 #[test]
 fn only_the_nodes_of_most_tokens_or_the_operator_end_a_fence_that_the_chain_does_not() {
     for token_count in [1, 3] {
