@@ -167,7 +167,9 @@ fn is_halted(mut branch: Branch, voters: ValidatorSet, needs_majority: bool) -> 
         let leak = (epoch > 0).then_some(StakeChange::Leak);
         let active_voters = voters & branch.get_active_set();
         let is_finalizing = branch.end_epoch(active_voters, [true; 2], leak, false).is_some();
-        !is_finalizing && (!needs_majority || is_majority(branch.weights, voters))
+        // Those votes can let the last weight of `voters` exit, and nobody proposes without weight.
+        let has_weight = epoch > 0 || sum_weights(branch.weights, voters) > 0;
+        !is_finalizing && has_weight && (!needs_majority || is_majority(branch.weights, voters))
     })
 }
 
@@ -202,9 +204,7 @@ pub fn search_halt(rule: Rule, setup: Setup, checks_last_voters: bool) -> Outcom
         let History { branch, majority_sets, finalizing_voters, .. } = *history;
         let mut sets = iter_subsets(0b1111).filter(|set| majority_sets >> set & 1 == 1);
         sets.any(|set| is_halted(branch, set, true))
-            || (checks_last_voters
-                && sum_weights(branch.weights, finalizing_voters) > 0
-                && is_halted(branch, finalizing_voters, false))
+            || (checks_last_voters && is_halted(branch, finalizing_voters, false))
     };
     search(start, visit_successors, has_halt)
 }
