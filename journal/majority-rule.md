@@ -56,6 +56,7 @@ Ages saturate, so a search covers runs of any length. It has four validators, sh
 
 Each of four weakenings fails: only the older set, only the newer one, recording after activations, and exits that do not wait. A fifth, recording at every finalization, gave no conflict with two activations. The proof does not cover it, so I left it.
 My first model halved weights in each leaking epoch, and did not finish. One counterexample came from the model itself, whose leak took a voter's whole weight for one missed epoch.
+The larger search found a real limit: if others vote for one epoch and then vanish, the exits of the last finalization's voters can take all their weight, and nobody is left to propose.
 
 ## Penalties without a majority
 

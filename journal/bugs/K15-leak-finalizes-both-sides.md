@@ -25,7 +25,8 @@ My first version also refused a block for its unrealized justification. I had fo
 
 That version also counted exited validators as voters, since the expanded flags have every bit for a validator without a committee. The test of 4,400 epochs found that.
 
-**Cost.** If the weight has fallen by over a quarter since the finalized checkpoint, the votes that reach two thirds wait for a later block, until they are a majority too. If a hostile proposer or one of an earlier release includes them, and the missing ones never come, the chain cannot be extended until an upgrade.
+**Cost.** While the minority has two thirds under version 1, blocks leave out a third of its votes, so those validators leak too. Leaving out votes at first left out the bid and the sync aggregate as well, which another independent model-run test found.
+If the weight has fallen by over a quarter since the finalized checkpoint, the votes that reach two thirds wait for a later block, until they are a majority too. If a hostile proposer or one of an earlier release includes them, and the missing ones never come, the chain cannot be extended until an upgrade.
 A network of version 1 that has lost half of its stake for good no longer recovers through the leak, and needs an upgrade that lowers `majority_percent`, like later versions. A node that missed
 such a recovery of an earlier release needs a later `--checkpoint`.
 

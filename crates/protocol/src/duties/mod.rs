@@ -320,6 +320,14 @@ impl Duties {
                     (Topic::SubnetVote(vote.subnet), vote.attestation.as_ssz_bytes())
                 }
                 SignedMessage::SyncVote(vote) => (Topic::SyncVote, vote.as_ssz_bytes()),
+                // Finality can prune the block while the vote waits for its record.
+                SignedMessage::PtcVote(vote)
+                    if !self.has_separate_signer()
+                        && vote.data.payload_present
+                        && !chain.has_payload(vote.data.beacon_block_root) =>
+                {
+                    continue;
+                }
                 SignedMessage::PtcVote(vote) => (Topic::PtcVote, vote.as_ssz_bytes()),
                 SignedMessage::Presence(message) => {
                     let needs_validation = self.has_separate_signer();

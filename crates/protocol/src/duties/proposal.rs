@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use cassowary_state::{BeaconState, StateError, complete_block};
 use cassowary_types::share::encode_graffiti;
-use cassowary_types::{BeaconBlock, BeaconBlockBody, EPOCHS_PER_PERIOD, PayloadStatus, Root, Slot};
+use cassowary_types::{
+    BeaconBlock, BeaconBlockBody, EPOCHS_PER_PERIOD, Epoch, PayloadStatus, Root, Slot,
+};
 
 use super::DutyError;
 use super::link::SignerLink;
@@ -103,24 +105,23 @@ pub fn build_block(
     }
     pools.pack_operations(chain, &state, &mut packed_block.body);
     let complete = |mut block: BeaconBlock| {
-        let mut post_state = BeaconState::clone(&state);
-        complete_block(&mut post_state, &mut block, config)?;
-        if justifies_previous_period(&state, &post_state) {
-            block.body.attestations = (block.body.attestations.iter())
-                .filter(|vote| vote.data.target.epoch == state.get_epoch())
-                .cloned()
-                .collect::<Vec<_>>()
-                .try_into()
-                .unwrap_or_default();
-            post_state = BeaconState::clone(&state);
+        // Votes that justify what they must not wait for a later block: first the previous epoch's, and then all.
+        let votes = std::mem::take(&mut block.body.attestations);
+        for first_epoch in [0, state.get_epoch(), Epoch::MAX] {
+            let kept_votes = votes.iter().filter(|vote| vote.data.target.epoch >= first_epoch);
+            block.body.attestations =
+                Vec::from_iter(kept_votes.cloned()).try_into().unwrap_or_default();
+            let mut post_state = BeaconState::clone(&state);
             complete_block(&mut post_state, &mut block, config)?;
+            post_state.check_justification()?;
+            // If the missing votes never came, no child could extend the block.
+            let needs_new_votes =
+                post_state.needs_more_votes(config) && !state.needs_more_votes(config);
+            if !needs_new_votes && !justifies_previous_period(&state, &post_state) {
+                return Ok(Arc::new(block));
+            }
         }
-        post_state.check_justification()?;
-        // If the missing votes never came, no child could extend the block.
-        if post_state.needs_more_votes(config) && !state.needs_more_votes(config) {
-            return Err(StateError::MinorityJustification.into());
-        }
-        Ok::<_, DutyError>(Arc::new(block))
+        Err(DutyError::from(StateError::MinorityJustification))
     };
     complete(packed_block).or_else(|error| {
         tracing::warn!(slot, %error, "the packed block is invalid; trying one without operations");

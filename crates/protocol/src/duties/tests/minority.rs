@@ -47,6 +47,9 @@ fn chain_of_version_1_continues_if_ejections_would_make_a_minority_justify() {
     cluster.nodes[0].handle_message(Topic::AttesterSlashing, &slashing, cluster.time);
     cluster.run_until(get_start_slot(10));
     assert_eq!(cluster.nodes[0].chain.get_head_state().get_justified_checkpoint().epoch, 0);
+    // The blocks leave out only votes.
+    let blocks = cluster.get_blocks().split_off(150);
+    assert!(blocks.iter().all(|it| !it.message.body.sync_aggregate.sync_committee_bits.is_zero()));
     let mut late_node = cluster::Node::new(&builder, 18..20, cluster.time);
     for message in
         cluster.published.iter().filter(|it| matches!(it.topic, Topic::Block | Topic::Payload))

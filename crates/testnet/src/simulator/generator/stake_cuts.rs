@@ -46,9 +46,10 @@ mod tests {
     use crate::simulator::{Family, run_seed};
 
     /// Both sides finalize in the first run without `check_justification`, and in the second with only the older weights.
+    /// In the last, the heal prunes a block while its PTC vote waits for the signing record.
     #[test]
     fn one_side_finalizes_at_most_while_large_stakes_join_or_leave() {
-        for seed in [223, 330, 332] {
+        for seed in [223, 330, 332, 324] {
             let report = run_seed(Family::StakeCuts, seed);
             assert_eq!(
                 report.violation, None,
