@@ -162,8 +162,14 @@ def test_builder_cannot_spend_its_balance_twice(network: UpgradingNetwork) -> No
     node, builder = network.nodes[0], network.create_builder(1)
     wait_until("the upgrade", lambda: get_head_slot(node) >= UPGRADE_SLOT)
     balance = network.get_builder_balance(1)
-    slot = publish_content(builder, b"first", balance)
-    with pytest.raises(ValueError, match="the bid is not covered"):
+
+    def publish_twice() -> None:
+        # If the winning block comes too late for its reveal, the first call already bids again.
+        publish_content(builder, b"first", balance)
         publish_content(builder, b"second", balance)
+
+    with pytest.raises(ValueError, match="the bid is not covered"):
+        publish_twice()
+    slot = get_head_slot(node)
     wait_until("a later block", lambda: get_head_slot(node) > slot + 2)
     assert (list_bid_values(node, 1), network.get_builder_balance(1)) == ([balance], 0)
