@@ -600,7 +600,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K110](bugs/K110-explicit-retention-deletes-the-last-copy.md): An explicit payload retention deleted segments that nobody had promised (partly fixed)
 - [F777](bugs/F777-release-is-guessed-from-errors.md): Peers of release 0.5.3 were told of blocks that a node lacked, and a release was guessed from errors (fixed)
 - [F833](bugs/F833-old-block-rewards-get-503.md): The rewards of a block outside the share got 503 for ever (fixed)
-- [K135](bugs/K135-no-scenario-deletes-at-the-reserve.md): No scenario deleted at the reserve (fixed)
+- [K135](bugs/K135-no-scenario-deletes-at-the-reserve.md): No scenario deleted at the reserve (open: the new scenario has not passed yet)
 - [F708](bugs/F708-status-names-lower-finality.md): The status named lower finality after a restore (fixed)
 - [F743](bugs/F743-fenced-node-expires.md): A fenced node expired beside its network (fixed)
 - [F753](bugs/F753-deleted-marker-directory.md): A node did not see the consent after its marker directory was deleted (fixed)
