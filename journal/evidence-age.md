@@ -50,7 +50,7 @@ a copy's fork, so the bounds on slots and targets now hold after every stop of o
 
 That tester also found the cost: a stop of 8 s in a stall fenced a node with 30%, beside another 30%. A copy's votes raise its source only in the epoch after their target, so a stop that ends before then now needs no confirmation. A longer one still does,
 because the copy can have justified together with the absent 40%.
-At first a separate signer also got the extra epoch of a stall. Another tester slashed 12 of its 32 validators: its node was only cut off, and had kept an old answer. A node has a new one, which would hold any justification by others.
+At first a separate signer also got the extra epoch of a stall. Another tester slashed 12 of its 32 validators: its node was only cut off, and had kept an old answer. A node has a new one, but that can include another original whose copy has finalized elsewhere, which slashed 8 of 16. A stall now counts only if the node and the running seats have over a third of the stake.
 
 A copy's justification needs two thirds of the stake, so any other third has taken part in it. For a node with over a third of the stake, half of the others have to do. Two thirds of a PTC always confirm.
 A node that lacks the confirmation waits for it for four more slots, since its own keys are an answer before any nonce has been signed. The first version decided at once, by which a node with a majority would have been fenced beside running peers.

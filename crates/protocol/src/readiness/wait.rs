@@ -163,10 +163,6 @@ impl Wait {
     /// seen needs a member of each other third of the stake. A node that is only returning can lack it just as this one.
     fn confirms_marker(&self, chain: &Chain, keys: &SlashingProtection) -> bool {
         let Some(last) = self.last_current else { return true };
-        let was_stalled = get_head_justified_epoch(chain) < get_max_source_epoch(last.slot);
-        if !self.start_clocks.allows_higher_source(chain.get_config(), last, was_stalled) {
-            return true;
-        }
         let stake = self.get_stake();
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
         let blocks = iter_head_blocks(chain).map(|block| {
@@ -176,7 +172,11 @@ impl Wait {
         let seat_count = count_running_seats(blocks, last, self.start_slot);
         let running_stake = stake.total / SYNC_COMMITTEE_SIZE as u64 * seat_count as u64;
         let threshold = (stake.total / 3).min(foreign.total / 2);
-        foreign.total == 0
+        // Beside a side with over a third of the stake, no other can have justified without the copy.
+        let was_stalled = get_head_justified_epoch(chain) < get_max_source_epoch(last.slot)
+            && stake.total - foreign.total + running_stake > stake.total / 3;
+        !self.start_clocks.allows_higher_source(chain.get_config(), last, was_stalled)
+            || foreign.total == 0
             || running_stake > threshold
             || (stake.is_quorum() && foreign.seen > threshold)
     }

@@ -76,6 +76,22 @@ fn originals_do_not_confirm_each_other_beside_a_running_minority() {
     (0..2).for_each(|index| assert_silent(&network, index, "fence"));
 }
 
+/// The copy of host 1 finalizes together with host 3, while the side of hosts 0 and 2 stalls.
+#[test]
+fn original_takes_no_stall_of_a_side_under_a_third_for_that_of_the_network() {
+    let mut network = Network::new(&[12, 26, 16, 46, 0, 0]);
+    network.run_slots(88);
+    network.hosts[..3].iter_mut().for_each(|host| host.side = 1);
+    move_host(&mut network, 1, 5);
+    network.run_slots(112);
+    move_host(&mut network, 0, 4);
+    network.run_slots(48);
+    (0..2).for_each(|index| stop_copy(&mut network, index, index + 4));
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_slots(40);
+    assert_silent(&network, 0, "fence");
+}
+
 /// The copy's last votes are on a fork. After the longer partition, that fork also has other committees.
 #[test]
 fn original_beside_the_network_repeats_no_vote_of_its_cut_off_copy() {
