@@ -618,3 +618,36 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F900](bugs/F900-position-file-of-another-network.md): A position file skipped the first slots of another network (fixed)
 - [F901](bugs/F901-reader-expires-during-backlog.md): A reader expired during its backlog (fixed)
 - [K120](bugs/K120-root-of-version-1.md): A client with a root of version 1 could follow a fork that omits the upgrade (fixed)
+- [F700](bugs/F700-both-sides-finalize-after-an-activation.md): Both sides of a partition finalized after a large activation (fixed in version 3)
+- [F720](bugs/F720-second-key-move.md): A second move of keys copied the key of the first
+- [F721](bugs/F721-dropped-history.md): The Keymanager API dropped the history of a present key
+- [F722](bugs/F722-launch-without-owners.md): A launch with other parties left their stake without an owner
+- [F724](bugs/F724-exited-validators-keep-seats.md): Validators that left as the manual says lost stake, and light clients stalled (fixed)
+- [F728](bugs/F728-signer-in-two-regions.md): A signer's nodes in two regions made collectors' sums overlap
+- [F729](bugs/F729-votes-lost-in-a-restart.md): A restart lost votes
+- [F730](bugs/F730-outage-keeps-costing.md): An outage of the majority cost its validators in every epoch (fixed in version 3)
+- [F740](bugs/F740-exits-end-finality.md): Permitted exits ended finality and the leak (fixed in version 3)
+- [F741](bugs/F741-exported-fence.md): An export turned a fence into a vote
+- [F747](bugs/F747-signer-beside-wrong-clocks.md): Two waiting nodes with wrong clocks stopped a signer
+- [F760](bugs/F760-slashing-evidence-delays-blocks.md): One double vote delays an honest block by over 3 s (open)
+- [F764](bugs/F764-large-blocks-exceed-memory-limit.md): Large blocks exceed the memory limit (open)
+- [F765](bugs/F765-deposit-queue-and-local-keys-exceed-memory-limit.md): A long deposit queue, and many local keys, exceed the memory limit (open)
+- [F766](bugs/F766-backfill-delays-first-head.md): The backfill delays a joiner's first head by a quarter (open)
+- [F767](bugs/F767-flood-peer-sums-with-the-stand-in.md): The test flooder is banned under BLS (open)
+- [F773 and F715](bugs/F773-keys-directory-checks.md): Commands skipped the checks of the keys directory, and migrated it
+- [F774](bugs/F774-wrong-status-codes.md): Three wrong answers about what a client should do (fixed in part)
+- [F775](bugs/F775-errors-name-no-cause.md): Two errors named a wrong cause or none
+- [F776](bugs/F776-unneeded-option-and-mount-point.md): An unneeded option stops a start, and a file that is a mount point cannot be saved (open)
+- [F778](bugs/F778-status-page-misleads.md): The status page misleads in several states (open)
+- [F779](bugs/F779-manual-omits-account-keys.md): The manual did not say to back up an account key (fixed in part)
+- [F800](bugs/F800-summary-outlives-its-schedule.md): A summary outlived the schedule that it was written under (fixed)
+- [F801](bugs/F801-allocation-to-an-invalid-key.md): `--allocate` accepted a key that nobody can have (fixed)
+- [F802](bugs/F802-remedy-of-a-missed-upgrade-locks-keys-out.md): The remedy for a missed upgrade locked keys out (fixed)
+- [F803](bugs/F803-present-vote-for-a-pruned-payload.md): A node published a vote for a payload that it had just pruned (fixed)
+- [F850](bugs/F850-dropped-signer-frame.md): A node dropped a frame for its signer, and kept the connection
+- [F851](bugs/F851-exported-keys-became-duplicates.md): Exported keys became duplicates, and then signed again
+- [F852](bugs/F852-exported-key-moved-twice.md): A key that had moved without `--remove` moved again
+- [F853](bugs/F853-refused-import-forgot-lost-keys.md): A refused import made a directory forget its lost keys
+- [F854](bugs/F854-waiting-requests-outranked.md): A restart of the signer lost the next slot's votes
+- [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
+- [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes
