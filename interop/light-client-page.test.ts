@@ -63,6 +63,18 @@ test("follows the head from an old root, and verifies an old record", async () =
   await head.filter({ hasNotText: root }).waitFor();
 });
 
+test("follows a root of chain version 1 only after the user has accepted its age", async () => {
+  const [page, url] = [await context.newPage(), new URL(pageUrl)];
+  url.searchParams.delete("accept-old-checkpoint");
+  await page.goto(url.href);
+  const problem = page.locator("#problem");
+  await problem.getByText(/Stopped.*chain version 1/).waitFor();
+  await page.getByRole("checkbox").check();
+  await page.getByRole("button").click();
+  await waitForLastPeriod(page);
+  await page.close();
+});
+
 test("rejects a changed record", async () => {
   const page = await context.newPage();
   await page.route("**/cassowary/v1/history/*", async (route) => {

@@ -65,8 +65,9 @@ def proxy(network: Network, tmp_path_factory: pytest.TempPathFactory) -> Iterato
 
 def test_example_page(network: Network, proxy: Proxy) -> None:
     root = network.joiner.get_block_root(2 * SLOTS_PER_EPOCH)
+    query = f"api={proxy.api_url}&root={root}&slot=5&accept-old-checkpoint"
     environment = os.environ | {
-        "PAGE_URL": f"{proxy.page_url}?api={proxy.api_url}&root={root}&slot=5",
+        "PAGE_URL": f"{proxy.page_url}?{query}",
         "FIRST_LIVE_SLOT": str(network.first_live_slot),
         "CHROMIUM_PATH": shutil.which("chromium") or "chromium",
     }
@@ -79,6 +80,8 @@ def test_command_proves_a_later_slot_only_with_a_trusted_certificate(
 ) -> None:
     root, slot = network.joiner.get_block_root(2 * SLOTS_PER_EPOCH), network.first_live_slot - 128
     options = [f"--api={proxy.api_url}", f"--trusted-root={root}", f"--slot={slot}", "--json"]
+    # The root has chain version 1, so it does not prove its own age.
+    options.append("--accept-old-checkpoint")
     command = [str(BUILD_DIRECTORY / "cassowary"), "light-client", *options]
     environment = os.environ | {"SSL_CERT_FILE": str(proxy.certificate_path)}
     line = json.loads(subprocess.check_output(command, env=environment, timeout=TIMEOUT_SECONDS))

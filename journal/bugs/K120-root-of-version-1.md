@@ -6,6 +6,6 @@
 
 **Fix.** The follower refuses to extend that root unless its configuration is the caller's, or the caller vouches for its age with `--accept-old-checkpoint`. Proofs of earlier slots need neither.
 
-**Cost.** Clients of a network of version 1 need one more option, and the example page does not follow one. A network file without its `upgrades.toml` still misses the upgrade of a fork.
+**Cost.** Clients of a network of version 1 need one more option, and the example page a checkbox. A network file without its `upgrades.toml` still misses the upgrade of a fork.
 
 **Test.** `root_of_version_1_is_not_followed_without_the_network_file`.

@@ -154,6 +154,7 @@ async function followHead(root) {
   const bootstrap = JSON.stringify(await fetchData(`${ROUTE_PREFIX}/bootstrap/${root}`));
   const client = new LightClient(root, genesis.genesis_validators_root, bootstrap);
   client.proveRules(JSON.stringify(await fetchData(`${RULES_PREFIX}/${root}`)));
+  if (options.has("accept-old-checkpoint")) client.acceptOldCheckpoint(Date.now());
   client.renewTrust(Date.now());
   const [genesisTime = Number(genesis.genesis_time), slotMs = Number(spec.SLOT_DURATION_MS)] =
     client.getProvenClock() ?? [];
@@ -219,7 +220,10 @@ async function showRecord(slot, root) {
   showText("record", `Verified: slot ${slot} has ${record.block ? payload : "no block"}`);
 }
 
-for (const input of document.querySelectorAll("input")) input.value = options.get(input.name) ?? "";
+for (const input of document.querySelectorAll("input")) {
+  if (input.type === "checkbox") input.checked = options.has(input.name);
+  else input.value = options.get(input.name) ?? "";
+}
 const [root, slot] = [options.get("root"), options.get("slot")];
 await loadModule();
 if (root && !(URL.canParse(apiUrl) && /^https?:/i.test(apiUrl))) {
