@@ -53,6 +53,10 @@ Ages saturate, so a search covers runs of any length. It has four validators, sh
 | Two finalized branches; two activations | Found, after 2.5 million states | None in 6.0 million |
 | A halt of voters that have had over half in every epoch, or that finalized last; one exit | Found, after 60 states | None in 18,075 |
 | The same; any two changes | Found | None in 1.1 million |
+| The example: two finalized branches, with late votes; any two changes | Found, after 11.2 million states | None in 72.9 million |
+| The example: a halt, with late votes; any three changes, for two sets of stakes | Found | None in 23.6 and 41.1 million |
+
+The example's last two searches for a conflict have not finished a run.
 
 Each of four weakenings fails: only the older set, only the newer one, recording after activations, and exits that do not wait. A fifth, recording at every finalization, gave no conflict with two activations. The proof does not cover it, so I left it.
 My first model halved weights in each leaking epoch, and did not finish. One counterexample came from the model itself, whose leak took a voter's whole weight for one missed epoch.
