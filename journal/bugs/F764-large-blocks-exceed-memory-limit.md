@@ -1,7 +1,11 @@
-# F764: large blocks exceed the memory limit (open)
+# F764: large blocks exceeded the memory limit
 
-An independent model-run test found it on release 0.6.0. A node took 371 of 256 MiB.
+**Found by** an independent model-run test, `large_blocks_exceed_memory_limit`: 371 of 256 MiB, with a slashing of 526 KB in each block.
 
-**Likely cause.** Each finalization decodes the whole newest chunk of history.
+**Cause.** Each finalization decoded all blocks of the newest chunk to extend it. A finalization after a stall also read all its blocks of a chunk at once, and so did a read of old blocks from a peer of 0.5.3.
 
-No fix has been tried, and no test in this repository shows it yet.
+**Fix.** `ChunkDecoder` and `ChunkEncoder` pass one block at a time, and hold one group of 32 rows. The archiver retains 8 MiB of the blocks that it reads backwards, and reads the others again.
+
+**Cost.** That second read, for a chunk with over 8 MiB of blocks.
+
+**Test.** `archiving_and_extending_a_chunk_of_large_blocks_stays_within_the_headroom`.

@@ -1,15 +1,13 @@
-//! A chunk as decoded values, from which a node builds and joins its own chunks.
+//! A chunk as decoded values. A node joins its records in this form.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::sync::Arc;
 
 use cassowary_types::{BeaconBlockHeader, FieldRoots, Root, SignedBeaconBlock, Slot, TreeHash};
 
-use super::codec::Input;
-use super::row::RowBatch;
 use super::{
-    BlockOutline, ChunkBranch, ChunkLayout, ChunkRequest, ROWS_PER_GROUP, VerifyError, get_checked,
-    require, write_roots,
+    BlockOutline, ChunkBranch, ChunkDecoder, ChunkEncoder, ChunkLayout, ChunkRequest, VerifyError,
+    write_roots,
 };
 
 /// A block, or its record.
@@ -61,73 +59,60 @@ pub struct ChunkContents<Row = Arc<SignedBeaconBlock>> {
 impl ChunkContents {
     pub fn decode(request: ChunkRequest, response: &[u8]) -> Result<Self, VerifyError> {
         let (body, branch) = request.split_branch(response)?;
-        let mut input = Input(body);
-        let layout = ChunkLayout::read(request, &mut input)?;
-        let checkpoint_field_roots = layout.read_field_roots(&mut input)?;
-        let (mut blocks, mut payload_hash, mut batch) =
-            (Vec::new(), Root::ZERO, RowBatch::default());
-        for rows in layout.iter_groups() {
-            layout.read_group(rows, &mut input, &mut payload_hash, &mut batch, drop)?;
-            for index in 0..batch.blocks.len() {
-                blocks.push(Arc::new(batch.build_block(index)?));
-            }
-        }
-        require(input.0.is_empty(), "the response has trailing bytes")?;
+        let (decoder, mut blocks) = (ChunkDecoder::new(request, body)?, Vec::new());
+        decoder.visit_blocks(
+            |_| true,
+            |block| {
+                blocks.push(Arc::new(block));
+                Ok(())
+            },
+        )?;
         Ok(Self {
-            preceding_header: layout.preceding_header,
+            preceding_header: decoder.layout.preceding_header,
             blocks,
-            checkpoint_field_roots,
+            checkpoint_field_roots: decoder.checkpoint_field_roots,
             branch,
         })
     }
 
-    /// Returns the chunk of `request` with the consecutive `records`. It starts at the first of them, unless
-    /// that is genesis or precedes the chunk.
-    pub fn from_records<'a>(
-        request: ChunkRequest,
-        records: impl Iterator<Item = (&'a Arc<SignedBeaconBlock>, &'a FieldRoots)>,
-    ) -> Self {
-        let (slots, mut contents, mut records) =
-            (request.get_slots(), Self::default(), records.peekable());
-        while let Some((block, field_roots)) = records.next() {
-            let slot = block.message.slot;
-            if slot < slots.start {
-                contents.preceding_header = Some(block.message.compute_header());
-            } else {
-                contents.blocks.push(block.clone());
-            }
-            let child_slot = records.peek().map_or(slots.end, |(child, _)| child.message.slot);
-            if request.iter_epoch_slots().any(|it| (slot..child_slot).contains(&it)) {
-                contents.checkpoint_field_roots.push(*field_roots);
-            }
-        }
-        contents
-    }
-
-    /// Fails for blocks that no valid chain has: the first is not the child of `preceding_header`,
-    /// a bid is for another block, or the indices of a slashing do not increase.
+    /// Fails for blocks that no valid chain has.
     pub fn encode(&self) -> Result<Vec<u8>, VerifyError> {
         // The encoding does not depend on the request.
-        let layout =
-            self.compute_layout(ChunkRequest { index: 0, slot_count: 0, has_branch: false });
-        let mut output = Vec::new();
-        layout.write(&mut output);
-        write_roots(&mut output, self.checkpoint_field_roots.as_flattened());
-        let mut payload_hash = Root::ZERO;
-        for (row, block) in self.blocks.iter().enumerate() {
-            let previous_attestations = match row % ROWS_PER_GROUP {
-                0 => [].as_slice(),
-                _ => &get_checked(&self.blocks, row.wrapping_sub(1))?.message.body.attestations,
-            };
-            layout.get_row_context(row, payload_hash)?.write_row(
-                &mut output,
-                block,
-                previous_attestations,
-            )?;
-            payload_hash = block.message.get_bid().payload_hash;
-        }
+        let mut encoder =
+            ChunkEncoder::new(ChunkRequest { index: 0, slot_count: 0, has_branch: false });
+        encoder.set_preceding_header(self.preceding_header);
+        encoder.checkpoint_field_roots.clone_from(&self.checkpoint_field_roots);
+        self.blocks.iter().try_for_each(|block| encoder.push_block(block.clone()))?;
+        let mut output = encoder.into_body();
         self.branch.iter().for_each(|branch| write_roots(&mut output, branch));
         Ok(output)
+    }
+}
+
+/// Returns two `parts` of one chunk with the earlier one first, or `None` if slots lie between them or they are
+/// of different chains.
+pub(super) fn order_joinable_parts<Part>(
+    mut parts: [Part; 2],
+    get_layout: impl Fn(&Part) -> &ChunkLayout,
+) -> Option<[Part; 2]> {
+    parts.sort_by_key(|it| (get_layout(it).get_covered_slots().start, !get_layout(it).has_start()));
+    let [layout, later_layout] = parts.each_ref().map(get_layout);
+    let (slots, later_slots) = (layout.get_covered_slots(), later_layout.get_covered_slots());
+    let common_slot = slots.end.min(later_slots.end).checked_sub(1)?;
+    (later_slots.start <= slots.end
+        && layout.get_root_at(common_slot) == later_layout.get_root_at(common_slot))
+    .then_some(parts)
+}
+
+/// Appends those of `later_field_roots` that `field_roots` lacks.
+pub(super) fn extend_field_roots(
+    field_roots: &mut Vec<FieldRoots>,
+    later_field_roots: &[FieldRoots],
+) {
+    for roots in later_field_roots {
+        if !field_roots.contains(roots) {
+            field_roots.push(*roots);
+        }
     }
 }
 
@@ -135,23 +120,12 @@ impl<Row: ChunkRow> ChunkContents<Row> {
     /// Returns the union of two `parts` of one chunk, or `None` if slots lie between them or they are
     /// of different chains.
     pub fn join(parts: [(ChunkRequest, Self); 2]) -> Option<(ChunkRequest, Self)> {
-        let mut parts =
-            parts.map(|(request, contents)| (contents.compute_layout(request), contents));
-        parts.sort_by_key(|(layout, _)| (layout.get_covered_slots().start, !layout.has_start()));
-        let [(layout, mut contents), (later_layout, later)] = parts;
-        let (slots, later_slots) = (layout.get_covered_slots(), later_layout.get_covered_slots());
-        let common_slot = slots.end.min(later_slots.end).checked_sub(1)?;
-        if later_slots.start > slots.end
-            || layout.get_root_at(common_slot) != later_layout.get_root_at(common_slot)
-        {
-            return None;
-        }
-        contents.blocks.extend(later.blocks.into_iter().filter(|it| it.get_slot() >= slots.end));
-        for field_roots in later.checkpoint_field_roots {
-            if !contents.checkpoint_field_roots.contains(&field_roots) {
-                contents.checkpoint_field_roots.push(field_roots);
-            }
-        }
+        let parts = parts.map(|(request, contents)| (contents.compute_layout(request), contents));
+        let [(layout, mut contents), (later_layout, later)] =
+            order_joinable_parts(parts, |(layout, _)| layout)?;
+        let end_slot = layout.get_covered_slots().end;
+        contents.blocks.extend(later.blocks.into_iter().filter(|it| it.get_slot() >= end_slot));
+        extend_field_roots(&mut contents.checkpoint_field_roots, &later.checkpoint_field_roots);
         Some((layout.request.max(later_layout.request), contents))
     }
 

@@ -11,7 +11,7 @@ use cassowary_history::download::{
     Failure, MAX_PIECE_RESPONSE_BYTES, NewRequest, Offer, RequestTracker, RequestedData, Selection,
     TrackerEvent, TrackerOptions, Urgency,
 };
-use cassowary_history::{ChunkContents, HistoryAnchor, VerifiedBlocks};
+use cassowary_history::{ChunkDecoder, HistoryAnchor, VerifiedBlocks};
 use cassowary_types::constants::MAX_PAYLOAD_BYTES;
 use cassowary_types::memory::PoolLimit;
 use cassowary_types::p2p::{NetworkCommand, PeerId, RequestError, RequestId};
@@ -274,9 +274,14 @@ fn extract_target(target: FetchTarget, item: VerifiedItem) -> Option<Fetched> {
         }
         (FetchTarget::Blocks(request), VerifiedItem::Chunk(chunk)) => {
             let chunk_request = chunk.get_records().get_summary().get_request();
-            let mut blocks = ChunkContents::decode(chunk_request, chunk.get_body()).ok()?.blocks;
-            blocks.retain(|block| request.get_slots().contains(&block.message.slot));
-            Fetched::Blocks(blocks.into_iter().map(Arc::unwrap_or_clone).collect())
+            let decoder = ChunkDecoder::new(chunk_request, chunk.get_body()).ok()?;
+            let mut blocks = Vec::new();
+            let add_block = |block| {
+                blocks.push(block);
+                Ok(())
+            };
+            decoder.visit_blocks(|slot| request.get_slots().contains(&slot), add_block).ok()?;
+            Fetched::Blocks(blocks)
         }
         (FetchTarget::Payload(_), VerifiedItem::Payloads(payloads)) => {
             Fetched::Payload(payloads.get_envelopes().first()?.2.clone())

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_history::{
-    AnchorData, CHUNKS_PER_PERIOD, ChunkContents, ChunkRequest, HistoryAnchor, PeriodRecord,
+    AnchorData, CHUNKS_PER_PERIOD, ChunkEncoder, ChunkRequest, HistoryAnchor, PeriodRecord,
     PeriodRequest, VerifiedChunk, VerifyError, build_update,
 };
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
@@ -19,6 +19,12 @@ use crate::StorageError;
 use crate::history::HistoryError::{self, NotYetVerified};
 use crate::history::accept_unavailable;
 use crate::history::coverage::get_chunk_slots;
+
+/// The blocks of a chunk beyond this size are read a second time instead of retained.
+const MAX_RETAINED_BLOCK_BYTES: usize = 8 * 1024 * 1024;
+
+/// The slot of a block, and its record if that is retained.
+type SourceRecord = (Slot, Option<BlockRecord>);
 
 /// Blocks that this node finalized itself: consecutive, and up to its finalized block.
 pub trait BlockSource {
@@ -104,17 +110,15 @@ impl HistoryStore {
                     slot_count: (end_slot - chunk_slots.start) as u16,
                     has_branch: false,
                 };
-                if records.last().is_some_and(|it| {
-                    damaged_slot.is_none() || it.block.message.slot >= chunk_slots.start
-                }) {
-                    let records = records.iter().map(|record| (&record.block, &record.field_roots));
-                    let body = ChunkContents::from_records(request, records).encode();
+                if records
+                    .last()
+                    .is_some_and(|(slot, _)| damaged_slot.is_none() || *slot >= chunk_slots.start)
+                {
                     let is_signed = chunk_slots.start >= source.get_first_signed_slot();
-                    let chunk = body.and_then(|body| VerifiedChunk::restore(request, body.into()));
-                    match require_valid(chunk) {
-                        Ok(chunk) if is_signed => self.put_chunk(&chunk)?,
-                        Ok(chunk) => self.put_records(chunk.get_records())?,
-                        Err(_) => needed_slot = needed_slot.min(start_slot),
+                    match accept_unavailable(build_chunk(source, request, records))? {
+                        Some(chunk) if is_signed => self.put_chunk(&chunk)?,
+                        Some(chunk) => self.put_records(chunk.get_records())?,
+                        None => needed_slot = needed_slot.min(start_slot),
                     }
                 }
                 let Some(slot) = damaged_slot else { break };
@@ -144,7 +148,8 @@ fn read_records(
     source: &dyn BlockSource,
     first_slot: Slot,
     slots: Range<Slot>,
-) -> Result<(Vec<BlockRecord>, Option<Slot>), StorageError> {
+) -> Result<(Vec<SourceRecord>, Option<Slot>), StorageError> {
+    let mut byte_count = 0;
     let (mut records, mut end_slot, mut damaged_slot) = (Vec::new(), slots.end, None);
     while end_slot > first_slot && end_slot >= slots.start {
         let Some(record) = accept_unavailable(read_record_at(source, end_slot - 1))? else {
@@ -152,10 +157,24 @@ fn read_records(
             break;
         };
         end_slot = record.block.message.slot;
-        records.push(record);
+        byte_count += record.block.ssz_bytes_len();
+        records.push((end_slot, (byte_count <= MAX_RETAINED_BLOCK_BYTES).then_some(record)));
     }
     records.reverse();
     Ok((records, damaged_slot))
+}
+
+fn build_chunk(
+    source: &dyn BlockSource,
+    request: ChunkRequest,
+    records: Vec<SourceRecord>,
+) -> Result<VerifiedChunk, HistoryError> {
+    let mut encoder = ChunkEncoder::new(request);
+    for (slot, record) in records {
+        let record = record.map_or_else(|| read_record_at(source, slot), Ok)?;
+        require_valid(encoder.push_record(record.block, record.field_roots))?;
+    }
+    require_valid(VerifiedChunk::restore(request, encoder.into_body().into()))
 }
 
 fn require_valid<T>(result: Result<T, VerifyError>) -> Result<T, HistoryError> {

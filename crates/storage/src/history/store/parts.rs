@@ -1,8 +1,8 @@
 //! Adds, joins, repairs and removes the parts of chunks.
 
 use cassowary_history::{
-    CHUNKS_PER_PERIOD, ChunkContents, ChunkRequest, ChunkSummary, VerifiedChunk, VerifiedRecords,
-    get_root_prefix,
+    CHUNKS_PER_PERIOD, ChunkDecoder, ChunkSummary, VerifiedChunk, VerifiedRecords, get_root_prefix,
+    join_chunk_bodies,
 };
 use cassowary_types::Encode;
 
@@ -15,15 +15,14 @@ use crate::history::manifest::{BLOCKS_FILE_ID, Item, ItemLocation, ItemState, Pa
 fn join_chunks(
     chunk: &VerifiedChunk,
     summary: &ChunkSummary,
-    body: &[u8],
+    body: Vec<u8>,
 ) -> Option<VerifiedChunk> {
-    let decode =
-        |request: ChunkRequest, body| Some((request, ChunkContents::decode(request, body).ok()?));
-    let (request, contents) = ChunkContents::join([
-        decode(chunk.get_summary().get_request(), &chunk.get_body()[..])?,
-        decode(summary.get_request(), body)?,
+    let (request, joined_body) = join_chunk_bodies([
+        ChunkDecoder::new(chunk.get_summary().get_request(), chunk.get_body()).ok()?,
+        ChunkDecoder::new(summary.get_request(), &body).ok()?,
     ])?;
-    VerifiedChunk::restore(request, contents.encode().ok()?.into()).ok()
+    drop(body);
+    VerifiedChunk::restore(request, joined_body.into()).ok()
 }
 
 /// The blocks of a part that is written.
@@ -58,7 +57,7 @@ impl HistoryStore {
             if !chunk.get_summary().covers(&part.summary)
                 && let Some(body) = accept_unavailable(self.get_staged_snapshot().read_body(&part))?
             {
-                joined = join_chunks(chunk, &part.summary, &body).or(joined);
+                joined = join_chunks(chunk, &part.summary, body).or(joined);
             }
         }
         let chunk = joined.as_ref().unwrap_or(chunk);

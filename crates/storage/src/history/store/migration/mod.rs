@@ -11,7 +11,7 @@ mod version_2;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cassowary_history::{AnchorData, ChunkContents, ChunkRequest, VerifiedChunk};
+use cassowary_history::{AnchorData, ChunkEncoder, ChunkRequest, VerifiedChunk};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
 use cassowary_types::{FieldRoots, Period, Slot, TreeHash, get_period};
 use rayon::prelude::*;
@@ -195,11 +195,12 @@ impl HistoryStore {
             }
         };
         let request = ChunkRequest { index, slot_count: slot_count as u16, has_branch: false };
-        let records = records.iter().map_while(|record| {
-            Some((&record.block, <&FieldRoots>::try_from(&record.field_roots[..]).ok()?))
+        let mut records = records.into_iter().map_while(|record| {
+            Some((record.block, FieldRoots::try_from(&record.field_roots[..]).ok()?))
         });
-        let body = ChunkContents::from_records(request, records).encode();
-        Ok(body.and_then(|body| VerifiedChunk::restore(request, body.into())).ok())
+        let mut encoder = ChunkEncoder::new(request);
+        let result = records.try_for_each(|(block, roots)| encoder.push_record(block, roots));
+        Ok(result.and_then(|()| VerifiedChunk::restore(request, encoder.into_body().into())).ok())
     }
 
     fn convert_lost_items(&mut self, lost: LostItems) {
