@@ -77,14 +77,43 @@ test("Lodestar deletes a key, imports it with its history, and submits its exit"
   (await api.beacon.submitPoolVoluntaryExit({ signedVoluntaryExit })).assertOk();
 });
 
-test("Lodestar decodes the rewards", async () => {
-  const request = { epoch: 0, validatorIds: [5, pubkeys[6]] };
-  while (!(await api.beacon.getAttestationsRewards(request)).ok) await setTimeout(250);
-  const { totalRewards, idealRewards } = (await api.beacon.getAttestationsRewards(request)).value();
-  assert.deepEqual(totalRewards.map((entry) => entry.validatorIndex), [5, 6]);
+type RewardEntry = Record<string, string>;
+
+async function fetchRewards<T>(path: string): Promise<T> {
+  const options = { method: "POST", headers: { "content-type": "application/json" }, body: "[]" };
+  const response = await fetch(`${CASSOWARY_API_URL ?? ""}/eth/v1/beacon/rewards/${path}`, options);
+  assert.equal(response.status, 200);
+  return ((await response.json()) as { data: T }).data;
+}
+
+/** Rewards are signed integers in the Beacon API, but Lodestar's client rejects negative ones. */
+function hasNoPenalty(entry: RewardEntry): boolean {
+  return Object.values(entry).every((value) => Number(value) >= 0);
+}
+
+test("Lodestar decodes the rewards of attestations", async () => {
+  while (!(await api.beacon.getAttestationsRewards({ epoch: 0 })).ok) await setTimeout(250);
+  const entries = (await fetchRewards<{ total_rewards: RewardEntry[] }>("attestations/0")).total_rewards;
+  const [first, second] = entries.filter(hasNoPenalty);
+  const validatorIds = [Number(first.validator_index), pubkeys[Number(second.validator_index)]];
+  const { totalRewards, idealRewards } = (await api.beacon.getAttestationsRewards({ epoch: 0, validatorIds })).value();
+  assert.deepEqual(
+    totalRewards.map((entry) => [entry.validatorIndex, entry.target]),
+    [first, second].map((entry) => [Number(entry.validator_index), Number(entry.target)]),
+  );
   assert.ok(idealRewards[0].target > 0);
+});
+
+test("Lodestar decodes the rewards of a block and its sync committee", async () => {
   const block = (await api.beacon.getBlockRewards({ blockId: "head" })).value();
   assert.equal(block.total, block.attestations + block.syncAggregate);
-  const members = (await api.beacon.getSyncCommitteeRewards({ blockId: "head" })).value();
-  assert.ok(members.length > 0);
+  // The key that was imported again is still fenced, so it has a penalty if it has a seat.
+  const blockId = (await api.beacon.getBlockHeader({ blockId: "head" })).value().header.message.slot;
+  const entries = (await fetchRewards<RewardEntry[]>(`sync_committee/${blockId}`)).filter(hasNoPenalty);
+  assert.ok(entries.length > 0);
+  const validatorIds = entries.map((entry) => Number(entry.validator_index));
+  assert.deepEqual(
+    (await api.beacon.getSyncCommitteeRewards({ blockId, validatorIds })).value(),
+    entries.map((entry) => ({ validatorIndex: Number(entry.validator_index), reward: Number(entry.reward) })),
+  );
 });
