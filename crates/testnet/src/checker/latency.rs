@@ -100,7 +100,8 @@ impl<'a> Events<'a> {
     /// Returns the least delay to each process from each publisher, if the scenario has links.
     fn compute_shortest_delays(&self, run: &Run) -> HashMap<usize, Vec<Duration>> {
         let Some(topology) = &run.plan.topology else { return HashMap::new() };
-        let proposers = self.publications.values().map(|record| record.process);
+        let proposers =
+            self.publications.values().flat_map(|record| iter_publishers(run.plan, record.process));
         let sources = BTreeSet::from_iter(
             proposers.chain(self.reveals.values().filter_map(|reveal| reveal.source)),
         );
@@ -109,6 +110,14 @@ impl<'a> Events<'a> {
             .map(|source| (source, topology.get_shortest_delays(source)))
             .collect()
     }
+}
+
+/// Returns the nodes that publish a block of `proposer`. A signer sends its blocks to all of its nodes, over
+/// connections that take no link.
+fn iter_publishers(plan: &Plan, proposer: usize) -> impl Iterator<Item = usize> {
+    let signer = plan.processes[proposer].signer_index.map(|index| &plan.processes[index]);
+    let nodes = signer.into_iter().flat_map(|signer| plan.iter_attached_nodes(signer));
+    nodes.map(|node| node.index).chain([proposer])
 }
 
 /// Without the records of its proposer's host, a block's first announcement is not its publication.
@@ -189,7 +198,10 @@ fn collect_samples(analysis: &Analysis, report: &mut Report) -> Samples {
             let delays_us = peer_graph.compute_delays_us(proposer, &nodes, publication.time_us);
             add("block_to_head_ms", None, &measure(publication.time_us, Milestone::Head));
             add("block_shortest_path_ms", None, &|node| Some(delays_us[node]? as f64 / 1000.0));
-            add("block_to_head_bound_ms", None, &|node| get_bound_ms(proposer, node, 0));
+            let publishers = Vec::from_iter(iter_publishers(run.plan, proposer));
+            add("block_to_head_bound_ms", None, &|node| {
+                publishers.iter().filter_map(|&it| get_bound_ms(it, node, 0)).reduce(f64::min)
+            });
         }
         // A partition cuts every node off from some PTC seats, and perhaps from the builder.
         if let Some(&Reveal { timing: RevealTiming::OnTime, time_us, payload, source }) = reveal

@@ -121,6 +121,18 @@ fn blocks_that_beat_their_bound_fail_the_run() {
 }
 
 #[test]
+fn bound_of_a_signers_block_counts_from_its_nearest_node() {
+    let mut fixture = create_linked_fixture();
+    fixture.plan.topology.as_mut().unwrap().hosts[0].region = Region::Asia;
+    for node in [0, 1] {
+        fixture.plan.processes[node].signer_index = Some(HOSTILE_PEER);
+    }
+    let bounds_ms = &fixture.assert_passes().figures["block_to_head_bound_ms"];
+    assert_eq!(bounds_ms.p50, 0.0);
+    assert!((6.4..9.6).contains(&bounds_ms.max), "{bounds_ms:?}");
+}
+
+#[test]
 fn old_reads_give_latencies_and_a_wrong_one_is_a_violation() {
     use crate::checker::record::OldRead;
 
