@@ -15,6 +15,12 @@ After the first large run, two questions are left that one machine cannot answer
 - whether joiners that share a base state, and later turns for aggregators, remove the waits that it showed;
 - whether the busy load works when a payload takes four hops.
 
+For 0.7.0 the questions are:
+
+- whether the scenario still passes its checks of heads, finality and readiness on hosts with 40 nodes each, after the fixes that make nodes wait more often;
+- where a follower's and a joiner's time goes under those hosts' true messages, which one machine that also builds cannot show. About 500 nodes answer both;
+- whether the full run passes after the changes for speed, and how far each figure then is from its limit.
+
 ## The second run
 
 `scenarios/production/full.toml` on 64ba721e, on 250 other hosts of the same size. The hypervisor took 2% of a host at the median and 43% at the p99, against 7% and 54%, so **a part of each gain is the hosts'.**
