@@ -1,7 +1,11 @@
-# F767: the test flooder is banned under BLS (open)
+# F767: the test flooder was banned under BLS
 
-An independent model-run test found it on release 0.6.0. The flood figures under BLS may therefore be too good.
+**Found by** an independent model-run test, `flood_peer_sums_with_wrong_scheme`. The flood figures under BLS could therefore be too good.
 
-**Likely cause.** `run_flood_peer` leaves its network layer's signature scheme at the default.
+**Cause.** `run_flood_peer` left its network layer's signature scheme at the default, so as a collector it sent invalid sums. The hostile history peer had the same omission.
 
-No fix has been tried, and no test in this repository shows it yet.
+**Fix.** `NetworkOptions::from_config` copies everything that peers must agree on, and the node and both hostile peers use it.
+
+**Cost.** None.
+
+**Test.** `flood_peer_sums_votes_with_the_scheme_of_its_network`.

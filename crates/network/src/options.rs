@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cassowary_types::{Root, Schedule, SignatureScheme};
+use cassowary_types::{NetworkConfig, Root, Schedule, SignatureScheme};
 
 use crate::PeerAddress;
 use crate::limits::{DEFAULT_TARGET_PEER_COUNT, MAX_PEER_COUNT_FACTOR};
@@ -41,6 +41,15 @@ pub struct NetworkOptions {
 }
 
 impl NetworkOptions {
+    /// Is `new` with everything that the peers of the network `config` must agree on.
+    pub fn from_config(identity_seed: [u8; 32], config: &NetworkConfig) -> Self {
+        Self {
+            schedule: config.schedule.clone(),
+            signature_scheme: config.signature_scheme,
+            ..Self::new(identity_seed, config.genesis_block_root, config.get_slot_duration())
+        }
+    }
+
     /// Returns options with the default peer counts, no addresses and no bandwidth limits.
     pub fn new(identity_seed: [u8; 32], genesis_root: Root, slot_duration: Duration) -> Self {
         let target_peer_count = DEFAULT_TARGET_PEER_COUNT.into();

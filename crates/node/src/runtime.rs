@@ -57,13 +57,7 @@ fn build_network_options(options: &NodeOptions) -> Result<NetworkOptions, NodeEr
         max_peer_count: MAX_PEER_COUNT_FACTOR * options.target_peer_count,
         upload_mbit_s: options.upload_mbit_s,
         download_mbit_s: options.download_mbit_s,
-        schedule: config.schedule.clone(),
-        signature_scheme: config.signature_scheme,
-        ..NetworkOptions::new(
-            Default::default(),
-            config.genesis_block_root,
-            config.get_slot_duration(),
-        )
+        ..NetworkOptions::from_config(Default::default(), config)
     })
 }
 

@@ -50,12 +50,9 @@ pub struct HostilePeerOptions {
 
 impl HostilePeerOptions {
     fn build_network_options(&self, config: &NetworkConfig) -> NetworkOptions {
-        let slot_duration = config.get_slot_duration();
-        let options = NetworkOptions::new(rand::random(), config.genesis_block_root, slot_duration);
         NetworkOptions {
             boot_nodes: self.peers.clone(),
-            schedule: config.schedule.clone(),
-            ..options
+            ..NetworkOptions::from_config(rand::random(), config)
         }
     }
 }

@@ -40,6 +40,22 @@ pub struct FloodOptions {
     pub paused_slots: Vec<Range<Slot>>,
 }
 
+impl FloodOptions {
+    /// Each call creates a new identity.
+    fn build_network_options(&self, config: &NetworkConfig) -> NetworkOptions {
+        NetworkOptions {
+            listen_address: self.listen_address.clone(),
+            boot_nodes: self.peers.clone(),
+            download_mbit_s: Some(TRICKLE_MBIT_S),
+            hooks: TestHooks {
+                inbound_filter: Some(Arc::new(ignore_muting)),
+                ..Default::default()
+            },
+            ..NetworkOptions::from_config(rand::random(), config)
+        }
+    }
+}
+
 struct FloodPeer {
     config: NetworkConfig,
     flood: Flood,
@@ -91,21 +107,7 @@ pub async fn run_flood_peer(
     };
     let subscriptions = peer.node.take_commands();
     loop {
-        let (network, channels) = Network::start(NetworkOptions {
-            listen_address: options.listen_address.clone(),
-            boot_nodes: options.peers.clone(),
-            download_mbit_s: Some(TRICKLE_MBIT_S),
-            schedule: config.schedule.clone(),
-            hooks: TestHooks {
-                inbound_filter: Some(Arc::new(ignore_muting)),
-                ..Default::default()
-            },
-            ..NetworkOptions::new(
-                rand::random(),
-                config.genesis_block_root,
-                config.get_slot_duration(),
-            )
-        })?;
+        let (network, channels) = Network::start(options.build_network_options(config))?;
         tracing::info!(peer = %network.get_identity().peer, "started a hostile identity");
         for command in &subscriptions {
             channels.live.commands.send(command.clone()).await?;
@@ -216,5 +218,29 @@ impl FloodPeer {
             NetworkCommand::Publish { topic, body }
         };
         Ok(batch.into_iter().flatten().map(publish).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::GenesisOptions;
+    use cassowary_types::SignatureScheme;
+
+    use super::*;
+
+    #[test]
+    fn flood_peer_sums_votes_with_the_scheme_of_its_network() {
+        let genesis =
+            GenesisOptions { signature_scheme: SignatureScheme::Bls, ..Default::default() };
+        let options = FloodOptions {
+            flood: Flood::StaleForks,
+            key_seed: genesis.seed,
+            validators: 0..1,
+            listen_address: None,
+            peers: Vec::new(),
+            paused_slots: Vec::new(),
+        };
+        let network_options = options.build_network_options(&genesis.create_genesis().unwrap().0);
+        assert_eq!(network_options.signature_scheme, SignatureScheme::Bls);
     }
 }
