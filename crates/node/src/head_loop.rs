@@ -294,6 +294,10 @@ impl Driver for HeadChannels {
                 < EXPIRY_RENEWAL_INTERVAL
             && published.expiry_time.abs_diff(expiry_time) < EXPIRY_RENEWAL_INTERVAL
             && published.snapshot.as_ref().map(Arc::as_ptr) == snapshot.as_ref().map(Arc::as_ptr);
+        if !Arc::ptr_eq(&published.key_list, node.get_key_list()) {
+            let state = &node.get_chain().get_finalized_anchor().state;
+            resize_memory_budget(state.get_validator_count(), node.get_key_list());
+        }
         if !is_published {
             self.chain_status.store(Arc::new(ChainStatus {
                 snapshot,
@@ -313,7 +317,7 @@ impl Driver for HeadChannels {
         for event in events {
             if let ChainEvent::Finalized(anchor) = &event {
                 self.history.set_finalized(anchor.clone());
-                resize_memory_budget(anchor.state.get_validator_count());
+                resize_memory_budget(anchor.state.get_validator_count(), node.get_key_list());
                 // Finality frees the states of an epoch.
                 request_heap_trim();
             }

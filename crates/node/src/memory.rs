@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use cassowary_protocol::signer::KeyList;
 use cassowary_types::memory::{compute_memory_limit, install_memory_budget};
 
 /// Above nearly all payloads and history chunks, which would otherwise fault their pages in.
@@ -21,7 +22,7 @@ const MIN_TRIM_GROWTH_BYTES: isize = 4 * 1024 * 1024;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const OVER_BUDGET_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
 
-static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(compute_memory_limit(0));
+static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(compute_memory_limit(0, 0));
 static IS_TRIM_REQUESTED: AtomicBool = AtomicBool::new(false);
 
 /// Makes glibc return large buffers to the system. By default, freeing one raises both thresholds to
@@ -103,10 +104,12 @@ fn read_resident_bytes(statm: &File) -> Option<usize> {
     Some(page_count.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
-/// Adapts the budget to a registry of `validator_count` keys.
-pub fn resize_memory_budget(validator_count: usize) {
-    let limit_bytes = compute_memory_limit(validator_count);
-    LIMIT_BYTES.store(limit_bytes, Ordering::Relaxed);
+/// Adapts the budget to a registry of `validator_count` keys, and to the node's `key_list`. The limit bounds the
+/// process's peak, so it never decreases.
+pub fn resize_memory_budget(validator_count: usize, key_list: &KeyList) {
+    let local_key_count = key_list.indices.len() + key_list.pending_keys.len();
+    let limit_bytes = compute_memory_limit(validator_count, local_key_count);
+    let limit_bytes = LIMIT_BYTES.fetch_max(limit_bytes, Ordering::Relaxed).max(limit_bytes);
     metrics::gauge!("cassowary_memory_limit_bytes").set(limit_bytes as f64);
 }
 
@@ -116,9 +119,9 @@ pub fn request_heap_trim() {
 }
 
 /// Further calls in a process only resize the budget.
-pub fn start_memory_budget(validator_count: usize) {
+pub fn start_memory_budget(validator_count: usize, key_list: &KeyList) {
     static TRIM_THREAD: Once = Once::new();
-    resize_memory_budget(validator_count);
+    resize_memory_budget(validator_count, key_list);
     match File::open("/proc/self/statm") {
         Ok(statm) => {
             let statm = Arc::new(statm);

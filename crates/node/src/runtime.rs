@@ -274,7 +274,7 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
             node.allow_duplicate_keys();
         }
         let head_state = &node.get_chain().get_snapshot().head_state;
-        start_memory_budget(head_state.get_validator_count());
+        start_memory_budget(head_state.get_validator_count(), node.get_key_list());
         start_key_hints(&options, head_state.clone(), chain_status.clone())?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;

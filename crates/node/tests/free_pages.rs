@@ -25,7 +25,7 @@ fn allocate_burst() -> Vec<Vec<u8>> {
 #[test]
 fn free_pages_of_several_threads_do_not_add_up_beyond_the_limit() {
     cassowary_node::configure_allocator();
-    cassowary_node::start_memory_budget(0);
+    cassowary_node::start_memory_budget(0, &Default::default());
     let (sender, finished_bursts) = std::sync::mpsc::channel();
     let mut retained_buffers = Vec::new();
     for _ in 0..5 {

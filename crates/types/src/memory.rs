@@ -11,10 +11,16 @@ const BASE_LIMIT_BYTES: usize = 256 * 1024 * 1024;
 const INCLUDED_VALIDATOR_COUNT: usize = 300_000;
 /// A further validator's key and hint, its latest votes, and its part of the states that a node always holds.
 const VALIDATOR_BYTES: usize = 152;
+/// A key that the node or its signer signs with: the secret key, its entry in the signing record and its duty
+/// counts, and the buffers in which a start or an import reads it.
+const LOCAL_KEY_BYTES: usize = 512;
 
 /// Returns the resident size that a node stays within, also under attack, with `validator_count` registered keys.
-pub const fn compute_memory_limit(validator_count: usize) -> usize {
-    BASE_LIMIT_BYTES + validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES
+/// Its operator chooses `local_key_count`.
+pub const fn compute_memory_limit(validator_count: usize, local_key_count: usize) -> usize {
+    BASE_LIMIT_BYTES
+        + validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES
+        + local_key_count * LOCAL_KEY_BYTES
 }
 
 type ReadFreeBytes = Box<dyn Fn() -> isize + Send + Sync>;

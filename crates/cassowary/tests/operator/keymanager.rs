@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cassowary_keystore::{Interchange, Kdf, KeyHistory, Keystore, Password};
 use cassowary_storage::KeyFile;
+use cassowary_types::memory::compute_memory_limit;
 use cassowary_types::{NetworkConfig, PublicKey, SecretKey, get_epoch, read_system_time};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -212,4 +213,32 @@ async fn an_import_stores_every_history_of_its_request() {
     for key in pubkeys {
         assert!(histories.get_history(&key).unwrap().vote_epochs.unwrap().1 >= target_epoch);
     }
+}
+
+#[tokio::test]
+async fn memory_limit_counts_the_keys_of_the_start_and_imported_ones() {
+    let workspace = Workspace::create_with("--nodes 1 --validators 64 --slot-ms 200").await;
+    let (_, _, keystore) = create_keystore(&workspace);
+    let wait_for_limit = async |node: &Holder, local_key_count| {
+        let url = format!("http://{}/metrics", node.start_line["api"].as_str().unwrap());
+        let limit_bytes = compute_memory_limit(64, local_key_count);
+        assert!(limit_bytes > compute_memory_limit(64, 0));
+        let expected_line = format!("\ncassowary_memory_limit_bytes {limit_bytes}\n");
+        let poll_metrics = async {
+            while !reqwest::get(&url).await.unwrap().text().await.unwrap().contains(&expected_line)
+            {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, poll_metrics).await.expect(&expected_line);
+    };
+    let mut node = Holder::start(&workspace, "node", "net/keys/node-0", "--data-dir data").await;
+    wait_for_limit(&node, 64).await;
+    node.process.kill().await.unwrap();
+
+    fs::create_dir(workspace.get_path("empty")).unwrap();
+    let node = Holder::start(&workspace, "node", "empty", "--data-dir other-data").await;
+    let body = json!({ "keystores": [keystore], "passwords": ["secret"] });
+    assert_eq!(node.change_keys(Method::POST, body).await.0, json!(["imported"]));
+    wait_for_limit(&node, 1).await;
 }

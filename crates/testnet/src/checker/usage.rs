@@ -56,10 +56,12 @@ pub(super) fn check_usage(Analysis { run, .. }: &Analysis, report: &mut Report) 
             _ => {}
         }
     }
-    let default_limit_mib = compute_memory_limit(validator_count) as u64 >> 20;
     for (index, samples) in samples {
         let process = &run.plan.processes[index];
         let class = run.plan.get_class(process);
+        let key_owner = process.signer_index.map_or(process, |index| &run.plan.processes[index]);
+        let default_limit_mib =
+            compute_memory_limit(validator_count, key_owner.validators.len()) as u64 >> 20;
         let get_max_mib = |get_kib: fn(&UsageSample) -> u64| {
             samples.iter().map(|(_, usage)| get_kib(usage)).max().unwrap_or(0) as f64 / 1024.0
         };
