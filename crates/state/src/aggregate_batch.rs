@@ -20,6 +20,17 @@ struct Members {
     keys: Arc<KeyList>,
 }
 
+/// Returns whether two committees have the same members from the first of `signers` to the last. No claim of those
+/// signers depends on another position, and a whole committee takes longer to compare than their keys to add.
+pub fn has_same_members(
+    left: &[ValidatorIndex],
+    right: &[ValidatorIndex],
+    signers: &PositionSet,
+) -> bool {
+    let range = signers.get_bounds().map_or(0..0, |(lowest, highest)| lowest..highest + 1);
+    left.len() == right.len() && left.get(range.clone()) == right.get(range)
+}
+
 struct Part {
     signer_count: usize,
     signers: PositionSet,
@@ -67,7 +78,7 @@ impl VerifiedParts {
         let group = &mut groups[index];
         // Forks can have different committees for one message. The first one keeps the group.
         let Members { indices, keys } = members;
-        if (Arc::ptr_eq(&group.members.indices, &indices) || group.members.indices == indices)
+        if has_same_members(&group.members.indices, &indices, &part.signers)
             && group.members.keys.is_consistent_with(&keys)
             && group.parts.iter().all(|other| other.signers != part.signers)
         {
@@ -127,14 +138,17 @@ impl AggregateBatch {
         }
         let mut other_signers = signers.clone();
         let (known_members, parts) = (registry.caches.verified_parts.0.lock().iter())
-            .find(|group| group.message == message && *group.members.indices == *members)
+            .find(|group| {
+                group.message == message
+                    && has_same_members(&group.members.indices, members, signers)
+            })
             .filter(|group| group.members.keys.is_consistent_with(&registry.validators))
             .map(|group| (group.members.indices.clone(), group.select_parts(&mut other_signers)))
             .unzip();
         let shared_members = known_members.or_else(|| {
             let mut earlier = self.aggregates.iter().flatten().rev();
             earlier
-                .find(|it| it.0 == message && *it.1.indices == *members)
+                .find(|it| it.0 == message && has_same_members(&it.1.indices, members, signers))
                 .map(|it| it.1.indices.clone())
         });
         let indices = shared_members.unwrap_or_else(|| members.into());

@@ -34,7 +34,7 @@ mod tests;
 mod transition;
 mod validator;
 
-pub use aggregate_batch::AggregateBatch;
+pub use aggregate_batch::{AggregateBatch, has_same_members};
 pub use anchor::{Anchor, AnchorEncoder};
 #[cfg(feature = "testing")]
 pub use chain_builder::{

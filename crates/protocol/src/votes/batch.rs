@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cassowary_state::{AggregateBatch, Registry};
+use cassowary_state::{AggregateBatch, Registry, has_same_members};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
@@ -146,7 +146,9 @@ impl VoteVerifier {
             return result.unwrap_or_else(|| is_signed_by(chain, members, signing_root, aggregate));
         };
         let known_members = claims.iter().rev().find_map(|claim| match &claim.signers {
-            Signers::Members(known, _) if **known == *members => Some(known.clone()),
+            Signers::Members(known, _) if has_same_members(known, members, signers) => {
+                Some(known.clone())
+            }
             _ => None,
         });
         let signers =
