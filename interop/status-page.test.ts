@@ -175,3 +175,15 @@ test("lists the node's validators in pages, and marks their problems", async () 
   assert.ok(await page.getByRole("button", { name: "Next" }).isDisabled());
   assert.deepEqual(problems, []);
 });
+
+/** F778. It passes only while the bug shows. */
+test("known issue: the badge stays green although no key signs", async () => {
+  const status = {
+    ...liveStatus,
+    readiness: { state: "synced" },
+    validators: { count: "5", not_signing_count: "5", description: "the keys have no record" },
+  };
+  const [page] = await openPage({ "/cassowary/v1/status": status });
+  await page.getByText("5 validators not signing").waitFor();
+  assert.equal(await page.locator("#state.good").count(), 1);
+});

@@ -4,4 +4,4 @@ An independent model-run test found it on release 0.6.0. These are what remains 
 
 **Likely cause.** A start checks options that it does not use, and a save replaces its file by a rename.
 
-No fix has been tried, and no test in this repository shows it yet.
+No fix has been tried. `unneeded_checkpoint_url_stops_a_start_without_certificates` shows the first part. The second has no test, since a mount needs privileges.

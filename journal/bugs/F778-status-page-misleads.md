@@ -4,4 +4,4 @@ An independent model-run test found it on release 0.6.0. It shows no missed vote
 
 **Likely cause.** Each figure has its own; none has been confirmed.
 
-No fix has been tried, and no test in this repository shows it yet.
+No fix has been tried. The last test of `interop/status-page.test.ts` shows the green badge; the other cases have none.

@@ -231,3 +231,23 @@ async fn damaged_epoch_from_a_url_is_not_stored() {
         .await;
     assert!(!has_finalized_anchor(&status));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// F776: the node has a finalized chain, so it would never use the URL.
+    #[tokio::test]
+    async fn unneeded_checkpoint_url_stops_a_start_without_certificates() {
+        let workspace = Workspace::create().await;
+        let (mut node, _) = export_checkpoint(&workspace).await;
+        node.process.kill().await.unwrap();
+        let mut command = workspace.create_command(
+            "node --network net/network.toml --keys-dir net/keys/node-0 --data-dir node-0 \
+             --listen 127.0.0.1:0 --api 127.0.0.1:0 --checkpoint-url https://127.0.0.1:1",
+        );
+        command.env("SSL_CERT_FILE", "absent").env("SSL_CERT_DIR", "absent");
+        let output = tokio::time::timeout(Duration::from_secs(60), command.output()).await;
+        let log = String::from_utf8(output.unwrap().unwrap().stderr).unwrap();
+        assert!(log.contains("--checkpoint-url") && log.contains("certificate"), "{log}");
+    }
+}

@@ -174,17 +174,22 @@ impl Publication {
             let progress = progress.ok_or(io::ErrorKind::NotFound)?;
             let mut progress = progress.start_next_input(rand::random());
             progress.completed_inputs.extend(is_recorded.then_some(fingerprint));
-            let is_replaced = || read_progress_file(&file.path).is_ok_and(|it| it.as_ref() == Some(&progress));
-            match write_state_file(&file.path, PROGRESS_FORMAT_VERSION, &progress) {
-                // An error would make the caller repeat an input that can no longer be continued.
-                Err(error) if is_replaced() => {
-                    tracing::warn!(path = %file.path.display(), %error, "cannot sync a progress file");
-                    Ok(())
-                }
-                result => result,
-            }
+            let result = write_state_file(&file.path, PROGRESS_FORMAT_VERSION, &progress);
+            ignore_failed_sync(&file.path, &progress, result)
         });
         result.map_err(|cause| file.describe_error(cause))
+    }
+}
+
+/// Returns the `result` of writing `progress` to `path`, or `Ok` if the file has been replaced all the same.
+/// An error would make the caller repeat an input that can no longer be continued.
+fn ignore_failed_sync(path: &Path, progress: &Progress, result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if read_progress_file(path).is_ok_and(|it| it.as_ref() == Some(progress)) => {
+            tracing::warn!(path = %path.display(), %error, "cannot sync a progress file");
+            Ok(())
+        }
+        result => result,
     }
 }
 
@@ -392,6 +397,16 @@ mod tests {
         write_state_file(&path, PROGRESS_FORMAT_VERSION, &progress).unwrap();
         let error = read_progress(&path, 2).unwrap_err();
         assert!(error.to_string().contains("genesis_time is 1, expected 2"), "{error}");
+    }
+
+    #[test]
+    fn reset_succeeds_although_its_sync_fails_but_not_with_the_old_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, progress) = (directory.path().join("a.json"), Progress::new(1, 0));
+        write_state_file(&path, PROGRESS_FORMAT_VERSION, &progress).unwrap();
+        let create_failure = || Err(io::ErrorKind::StorageFull.into());
+        ignore_failed_sync(&path, &progress, create_failure()).unwrap();
+        ignore_failed_sync(&path, &Progress::new(1, 1), create_failure()).unwrap_err();
     }
 
     #[tokio::test]

@@ -492,3 +492,30 @@ fn payloads_whose_blocks_have_expired_are_not_offered_for_deletion() {
     check_stored(&store, |_| false, |_| true);
     assert!(build_report(&store).unretained_segments[0] >= OLD_SEGMENTS.end);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// F834: release 0.6.0 stored no owner of the seed without stake, so each copy becomes its first one.
+    #[test]
+    fn stakers_that_copy_a_seed_without_an_owner_all_keep_it() {
+        let original = create_follower(Default::default(), create_update("0.5")).1;
+        for byte in [1, 2] {
+            let staker = Some(Staker::new(PeerId(Root::repeat_byte(byte)), &[byte.into()]));
+            let update = ShareUpdate { staker, ..create_update("0.5") };
+            let disk = Arc::new(original.copy_synced());
+            let store = restart_and_prune(&disk, Default::default(), update);
+            assert_eq!(build_report(&store).record.seed, SEED);
+        }
+    }
+
+    /// K110: no node has promised or announced a segment.
+    #[test]
+    fn numeric_block_retention_deletes_blocks_without_a_promise() {
+        let options =
+            RetentionOptions { block_retention: Some(Retention::Slots(0)), ..set_share("0") };
+        let mut store = create_follower(options, create_update("0")).0;
+        store.prune(&[], &[]).unwrap();
+        check_stored(&store, |_| false, |_| true);
+    }
+}
