@@ -253,7 +253,7 @@ pub enum NetworkCommand {
 }
 
 /// The state of this node's own link, by which the history service paces its transfers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct LinkLoad {
     /// The bytes a second of the uplink or of the upload limit. `None` until either is known.
     pub upload_rate: Option<f64>,
@@ -263,7 +263,12 @@ pub struct LinkLoad {
     pub queueing_delay: Option<Duration>,
     /// Received bytes wait for the download limit.
     pub is_download_capped: bool,
+    /// The bytes a second of the live channel's responses since the last report.
+    pub live_response_rate: f64,
 }
+
+/// The least `LinkLoad::live_response_rate` of a node that is catching up. Statuses and repairs take less.
+pub const MIN_CATCH_UP_RATE: f64 = 64.0 * 1024.0;
 
 /// The least time between a request and its first `NetworkEvent::ResponseProgress`, and between two of them.
 /// The interval grows to a quarter of the request's age, up to `MAX_PROGRESS_INTERVAL`.

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cassowary_types::Timestamp;
-use cassowary_types::p2p::{PeerId, RequestId};
+use cassowary_types::p2p::{LinkLoad, PeerId, RequestId};
 use rand::SeedableRng;
 
 use super::action::Action;
+use super::catch_up::CatchUpPause;
 use super::inventory::{Inventory, Item, PeerInventory, Piece};
 use super::limits::*;
 use super::selection::{DownloadOrder, Selector};
@@ -40,6 +41,7 @@ pub struct ItemDownload {
     pub tracker: RequestTracker<Piece>,
     urgency: Urgency,
     selector: Selector,
+    pause: CatchUpPause,
     peers: BTreeMap<PeerId, Peer>,
     next_request_id: u64,
     /// When a response was last stored or items began to be missing. `None` while none is.
@@ -73,6 +75,7 @@ impl ItemDownload {
             tracker,
             urgency,
             selector: Selector::new(options.order, SeedableRng::seed_from_u64(options.seed)),
+            pause: CatchUpPause::default(),
             peers: BTreeMap::new(),
             next_request_id: first_request_id.0,
             last_progress_time: None,
@@ -219,6 +222,12 @@ impl ItemDownload {
         }
     }
 
+    /// Like `RequestTracker::handle_link_load`, for a download that live responses precede.
+    pub fn handle_link_load(&mut self, load: LinkLoad, now: Timestamp) {
+        self.tracker.handle_link_load(load, now);
+        self.pause.record_rates(load.live_response_rate, self.tracker.get_recent_rate(now), now);
+    }
+
     /// Returns what to send now.
     pub fn poll_actions(&mut self, now: Timestamp) -> Vec<Action> {
         let mut actions = std::mem::take(&mut self.actions);
@@ -232,6 +241,7 @@ impl ItemDownload {
             actions.extend(peers.map(|peer| Action::Protect { peer, is_protected: false }));
         } else {
             deadlines.extend(self.poll_peers(now, &mut actions));
+            deadlines.extend(self.update_pause(now));
             deadlines.extend(self.update_deferral(now));
             self.request_pieces(now, &mut actions);
             deadlines.extend(self.tracker.get_deadline());
@@ -240,6 +250,16 @@ impl ItemDownload {
         self.handle_tracker_events(&mut actions);
         self.deadline = deadlines.into_iter().min();
         actions
+    }
+
+    /// Returns the end of a pause, which does not count as a stall.
+    fn update_pause(&mut self, now: Timestamp) -> Option<Timestamp> {
+        let end_time = self.pause.get_end_time(now);
+        if std::mem::replace(&mut self.selector.is_paused, end_time.is_some()) {
+            (self.last_progress_time, self.last_urgent_progress_time) = (None, None);
+            self.tracker.invalidate_offers();
+        }
+        end_time
     }
 
     /// Returns when the deferred items become eligible.

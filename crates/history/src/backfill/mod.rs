@@ -5,6 +5,7 @@
 
 mod action;
 mod announcer;
+mod catch_up;
 mod download;
 mod inventory;
 mod joiners;

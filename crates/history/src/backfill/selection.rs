@@ -38,6 +38,8 @@ pub(super) struct Selector {
     /// The missing items that are never deferred.
     urgent: Inventory,
     is_deferring: bool,
+    /// Whether only the items that clients need, and those that have begun, are requested.
+    pub is_paused: bool,
     ranks: [Vec<Rank>; ItemKind::ALL.len()],
     /// Newest first.
     prioritized: VecDeque<Item>,
@@ -55,6 +57,7 @@ impl Selector {
             missing,
             urgent,
             is_deferring,
+            is_paused: false,
             ranks,
             prioritized,
             next_pieces,
@@ -174,7 +177,7 @@ impl Selector {
         // A second copy costs bytes, so it is only for an idle peer or an item that a client needs.
         let last =
             offer.slow.iter().find(|it| offer.is_idle && self.is_needed(it) && is_possible(it));
-        if first.is_some() {
+        if first.is_some() || self.is_paused {
             return first;
         }
         let begun = self.next_pieces.iter().filter(|_| !claims.is_legacy);

@@ -88,12 +88,7 @@ fn count_sources(
         let (requests, now) =
             (poll_requests(download, round_duration * round), round_duration * (round + 1));
         let peer_count = BTreeSet::from_iter(requests.iter().map(|(.., peer)| peer)).len();
-        let load = LinkLoad {
-            is_download_capped: false,
-            upload_rate: None,
-            queued_upload_bytes: 0,
-            queueing_delay: Some(delay),
-        };
+        let load = LinkLoad { queueing_delay: Some(delay), ..LinkLoad::default() };
         download.tracker.handle_link_load(load, now);
         for (id, ..) in &requests {
             download.tracker.handle_response(
@@ -111,6 +106,50 @@ fn create_download_with_many_sources() -> ItemDownload {
     let mut items = Inventory::default();
     items[ItemKind::Records] = (0..1000).collect();
     create_proven_download(&items, 40)
+}
+
+/// Runs `rounds` of `SHORT_ROUND` beside live responses of `live_response_rate`, in which the peers deliver 10 MB a
+/// second. Returns the rounds with a request.
+fn count_active_rounds(
+    download: &mut ItemDownload,
+    rounds: std::ops::Range<u32>,
+    live_response_rate: f64,
+) -> usize {
+    let is_active = |round: &u32| {
+        let (load, now) =
+            (LinkLoad { live_response_rate, ..LinkLoad::default() }, SHORT_ROUND * *round);
+        download.handle_link_load(load, now);
+        let requests = poll_requests(download, now);
+        for (id, ..) in &requests {
+            download.tracker.handle_response(*id, [1_000_000 / requests.len(); 2], now);
+            download.handle_verified(*id, false, now);
+        }
+        !requests.is_empty()
+    };
+    rounds.filter(is_active).count()
+}
+
+#[test]
+fn backfill_pauses_for_live_responses_but_keeps_half_of_the_time() {
+    let mut download = create_download_with_many_sources();
+    assert_eq!(count_active_rounds(&mut download, 0..50, 0.0), 50);
+    // The link is not the limit of these responses.
+    assert_eq!(count_active_rounds(&mut download, 50..100, 300_000.0), 50);
+    assert_eq!(count_active_rounds(&mut download, 100..400, 2_000_000.0), 0);
+    assert_eq!(count_active_rounds(&mut download, 400..450, 0.0), 47);
+    let credit_rounds = catch_up::MAX_PAUSE_CREDIT.div_duration_f64(SHORT_ROUND) as usize;
+    let active_count = count_active_rounds(&mut download, 450..4450, 10_000_000.0);
+    assert!(active_count >= (4000 - credit_rounds) / 2, "{active_count} rounds had a request");
+}
+
+#[test]
+fn item_that_a_client_needs_is_requested_during_a_pause() {
+    let (mut download, item) =
+        (create_download_with_many_sources(), Item { kind: ItemKind::Records, index: 7 });
+    assert_eq!(count_active_rounds(&mut download, 0..2, 2_000_000.0), 0);
+    download.prioritize(item);
+    let requests = poll_requests(&mut download, 2 * SHORT_ROUND);
+    assert_eq!(Vec::from_iter(requests.iter().map(|it| it.1)), [item]);
 }
 
 #[test]
@@ -397,12 +436,7 @@ fn responses_that_wait_for_the_download_limit_cause_no_further_requests() {
                 Duration::ZERO,
             );
         }
-        let load = LinkLoad {
-            upload_rate: None,
-            queued_upload_bytes: 0,
-            queueing_delay: None,
-            is_download_capped,
-        };
+        let load = LinkLoad { is_download_capped, ..LinkLoad::default() };
         let counts = (0..150).map(|round| {
             let request_count = poll_requests(&mut download, SHORT_ROUND * round).len();
             download.tracker.handle_link_load(load, SHORT_ROUND * (round + 1));

@@ -258,10 +258,10 @@ impl Swarm {
             let node = self.get_node_for_input(index);
             let (upload_rate, queueing_delay) = (Some(node.upload_rate), Some(Duration::ZERO));
             let load = LinkLoad {
-                is_download_capped: false,
                 upload_rate,
                 queued_upload_bytes,
                 queueing_delay,
+                ..LinkLoad::default()
             };
             node.uploads.handle_link_load(load);
             node.download.tracker.handle_link_load(load, now);

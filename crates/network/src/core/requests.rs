@@ -152,7 +152,11 @@ impl NetworkCore {
         if self.count_events(ChannelId::History) < MAX_INBOUND_REQUESTS {
             self.push_event(ChannelId::History, NetworkEvent::LinkLoad(load));
         }
-        if is_downloading || self.requests.get_usage(ChannelId::History, None).1 > 0 {
+        // A backfill that pauses for the live responses has no request that would renew the reports.
+        if is_downloading
+            || self.requests.get_usage(ChannelId::History, None).1 > 0
+            || load.live_response_rate >= MIN_CATCH_UP_RATE
+        {
             self.schedule_link_load();
         }
     }

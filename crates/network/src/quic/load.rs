@@ -6,6 +6,7 @@ use cassowary_types::p2p::LinkLoad;
 
 use super::sender::Queue;
 use super::{ConnectionId, Transport};
+use crate::limits::LINK_LOAD_INTERVAL;
 
 impl Transport {
     /// Returns the load since the last call. With `is_downloading`, it also pings a peer, so that
@@ -25,7 +26,11 @@ impl Transport {
         let cap = self.upload_cap.as_ref().map(|cap| cap.rate);
         // The own link is part of every path, whereas a peer's queue shows in one sample only.
         delays.sort_unstable();
+        let (live_bytes, start_time) =
+            std::mem::replace(&mut self.live_response_bytes, (0, self.now));
+        let duration = (self.now - start_time).max(LINK_LOAD_INTERVAL);
         LinkLoad {
+            live_response_rate: live_bytes as f64 / duration.as_secs_f64(),
             upload_rate: self.uplink.get_measured_rate().into_iter().chain(cap).reduce(f64::min),
             queued_upload_bytes,
             is_download_capped: !self.capped_responses.is_empty(),

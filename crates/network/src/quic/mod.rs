@@ -96,6 +96,8 @@ pub struct Transport {
     upload_cap: Option<Pacer>,
     download_cap: Option<Pacer>,
     capped_responses: VecDeque<(ConnectionId, StreamId)>,
+    /// The bytes of the live channel's responses, and the last `measure_load`, from which they count.
+    live_response_bytes: (usize, Instant),
 }
 
 impl Transport {
@@ -121,6 +123,7 @@ impl Transport {
             upload_cap: config.upload_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
             download_cap: config.download_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
             capped_responses: VecDeque::new(),
+            live_response_bytes: (0, now),
         }
     }
 

@@ -276,10 +276,12 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         for stream in std::mem::take(&mut connection.requests.readable) {
             let Some(open) = connection.requests.open.get(&stream) else { continue };
-            match self.download_cap.as_mut().filter(|_| open.request.channel == ChannelId::History)
-            {
+            let is_live = open.request.channel == ChannelId::Live;
+            match self.download_cap.as_mut().filter(|_| !is_live) {
                 None => {
-                    connection.read_response(stream, usize::MAX, &mut self.events, self.now);
+                    let (byte_count, _) =
+                        connection.read_response(stream, usize::MAX, &mut self.events, self.now);
+                    self.live_response_bytes.0 += if is_live { byte_count } else { 0 };
                 }
                 Some(_) if open.deadline.is_none() => {}
                 Some(cap) => {

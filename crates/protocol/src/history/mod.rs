@@ -283,7 +283,7 @@ impl HistoryService {
             NetworkEvent::LinkLoad(load) => {
                 self.server.uploads.handle_link_load(load);
                 self.fetcher.tracker.handle_link_load(load, now);
-                self.backfill.items.tracker.handle_link_load(load, now);
+                self.backfill.items.handle_link_load(load, now);
                 self.iter_routes().for_each(|it| it.pieces.tracker.handle_link_load(load, now));
             }
             NetworkEvent::ResponseProgress { id, received_bytes } => {

@@ -68,10 +68,9 @@ fn count_responses(peers: &[(usize, UploadClass, bool)], step_count: u32) -> Vec
             counts[index] += 1;
         }
         queue.handle_link_load(LinkLoad {
-            is_download_capped: false,
             upload_rate: Some(RESPONSE_BYTES as f64 / STEP.as_secs_f64()),
             queued_upload_bytes: sending.len() * RESPONSE_BYTES,
-            queueing_delay: None,
+            ..LinkLoad::default()
         });
         queue.take_refused(now);
         let (queued_count, byte_count) = queue.get_load();
@@ -219,12 +218,7 @@ fn slow_readers_of_large_responses_yield_to_a_fast_one_and_still_finish() {
                 queue.push(UploadRequest { max_bytes: LARGE_BYTES, ..request }, index, now);
             }
         }
-        queue.handle_link_load(LinkLoad {
-            is_download_capped: false,
-            upload_rate: None,
-            queued_upload_bytes: 0,
-            queueing_delay: None,
-        });
+        queue.handle_link_load(LinkLoad::default());
         while let Some((id, index)) = queue.pop(now) {
             queue.start_sending(id, LARGE_BYTES);
             sending.push_back((id, index, now));

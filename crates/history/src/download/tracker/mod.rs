@@ -194,6 +194,11 @@ impl<S> RequestTracker<S> {
         (in_flight_count, requests.map(|request| request.reserved_bytes).sum())
     }
 
+    /// Returns the bytes a second of all responses.
+    pub fn get_recent_rate(&self, now: Timestamp) -> f64 {
+        self.recent_bytes.get_rate(now)
+    }
+
     /// Returns the number of peers that may have requests in flight.
     pub fn get_window_size(&self) -> usize {
         self.window.get_size()
