@@ -117,6 +117,10 @@ impl ItemDownload {
         self.tracker.invalidate_offers();
     }
 
+    pub fn is_prioritized(&self, item: Item) -> bool {
+        self.selector.is_prioritized(item)
+    }
+
     /// Returns the time at which `poll_actions` must be called again at the latest.
     pub fn get_deadline(&self) -> Option<Timestamp> {
         self.deadline
@@ -179,7 +183,7 @@ impl ItemDownload {
         self.peers.entry(peer).and_modify(|peer| peer.next_poll_time = Some(next_poll_time));
     }
 
-    /// Ends a request whose response is verified, and either durable or the start of an assembly. A stored
+    /// Ends a request whose response is verified, and either in a write or the start of an assembly. A stored
     /// item of which a part is still missing is listed again by the next `set_missing`.
     pub fn handle_verified(&mut self, id: RequestId, is_stored: bool, now: Timestamp) {
         let Some((peer, &Piece { item, .. })) = self.tracker.get_request(id) else { return };

@@ -56,7 +56,7 @@ pub const MAX_PRIORITIZED_ITEMS: usize = 64;
 pub const MAX_SCANNED_CANDIDATES: usize = 4096;
 /// Beyond this many items of a kind, neighbours share their random rank. That bounds the ranges that a node lists
 /// during its download, and the manifests that each of its commits writes.
-pub const MAX_RANKED_RUNS: u64 = 4608;
+pub const MAX_RANKED_RUNS: u64 = 576;
 /// The newest items of a kind, which precede equally rare older ones.
 pub const RECENT_ITEM_COUNT: u64 = 4;
 

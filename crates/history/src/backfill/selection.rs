@@ -136,8 +136,12 @@ impl Selector {
         }
     }
 
+    pub fn is_prioritized(&self, item: Item) -> bool {
+        self.prioritized.contains(&item)
+    }
+
     pub fn prioritize(&mut self, item: Item) {
-        if self.missing.contains(item) && !self.prioritized.contains(&item) {
+        if self.missing.contains(item) && !self.is_prioritized(item) {
             self.prioritized.truncate(MAX_PRIORITIZED_ITEMS - 1);
             self.prioritized.push_front(item);
         }

@@ -1,6 +1,6 @@
 //! Moves history into the store: from peers through verification, and from the chain store.
 //!
-//! One write job runs at a time. What is verified meanwhile shares the next one's fsync.
+//! One write job runs at a time. What is verified meanwhile joins the next one's `WriteBatch`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +28,7 @@ use super::link::LinkDownload;
 use super::outbox::{Outbox, POLL_TIMEOUT, Purpose};
 use super::progress::{DownloadMeter, HistoryProgress};
 use super::transfer::{PieceRequest, VerifiedItem, build_part_query};
+use super::write_batch::WriteBatch;
 
 /// The coverage is read again at most this often, plus `REFRESH_TIME_PER_ITEM` for each missing
 /// item, which keeps that work a constant share of a download's time.
@@ -42,7 +43,7 @@ pub(super) struct Backfill {
     unarchived: Option<Anchor>,
     /// While it is set, `anchor` is that of its checkpoint, and its chunk is the only missing item.
     link: Option<LinkDownload>,
-    unwritten: Vec<(RequestId, VerifiedItem)>,
+    unwritten: WriteBatch,
     is_writing: bool,
     missing: MissingItems,
     /// The version of the coverage from which the missing items were listed.
@@ -71,7 +72,7 @@ impl Backfill {
             anchor: None,
             unarchived: None,
             link: None,
-            unwritten: Vec::new(),
+            unwritten: WriteBatch::default(),
             is_writing: false,
             missing: MissingItems::default(),
             coverage_version: None,
@@ -114,6 +115,7 @@ impl Backfill {
     }
 
     pub fn start_link(&mut self, link: LinkDownload, anchor: HistoryAnchor, now: Timestamp) {
+        self.unwritten.cancel_delay();
         (self.link, self.anchor) = (Some(link), Some(Arc::new(anchor)));
         (self.coverage_version, self.next_refresh_time) = (None, now);
     }
@@ -127,6 +129,7 @@ impl Backfill {
     }
 
     pub fn prioritize_slot(&mut self, slot: Slot) {
+        self.unwritten.cancel_delay();
         // A slot is verified once its child is, which can lie in the next chunk.
         self.items.prioritize(ItemKind::Records.get_item_at(slot.saturating_add(SLOTS_PER_EPOCH)));
         for kind in ItemKind::HISTORY {
@@ -213,7 +216,7 @@ impl Backfill {
         piece: (VerifiedPiece, usize),
         now: Timestamp,
     ) {
-        let id = request.id;
+        let (id, byte_count) = (request.id, piece.1);
         let Some(item) = self.assemblies.add_piece(request.target, piece, now) else {
             return self.items.handle_verified(id, false, now);
         };
@@ -231,7 +234,17 @@ impl Backfill {
             }
             // A second response to a link's request has arrived after the first.
             _ if self.anchor.is_none() => self.items.handle_failure(id, Failure::Obsolete, now),
-            (_, item) => self.unwritten.push((id, item)),
+            // An item of another kind can have further parts, which are listed only after its write.
+            (_, verified @ (VerifiedItem::Records(_) | VerifiedItem::Period(_)))
+                if !self.items.is_prioritized(Item { kind, index }) =>
+            {
+                let (item, missing_count) =
+                    ((Item { kind, index }, byte_count), self.items.get_urgent().count_items());
+                if self.unwritten.add_delayed_item((id, verified), item, missing_count, now) {
+                    self.items.handle_verified(id, true, now);
+                }
+            }
+            (_, item) => self.unwritten.add_item(id, item),
         }
     }
 
@@ -260,6 +273,7 @@ impl Backfill {
         let refresh_time = self.is_refresh_needed().then_some(self.next_refresh_time);
         refresh_time
             .into_iter()
+            .chain(self.unwritten.get_due_time().filter(|_| !self.is_writing))
             .chain(self.items.get_deadline())
             .chain(self.meter.get_deadline())
             .chain(self.link.as_ref().map(|link| link.next_warning_at))
@@ -270,9 +284,10 @@ impl Backfill {
         if self.next_refresh_time <= now && self.is_refresh_needed() {
             self.refresh(outbox, now);
         }
-        if !self.is_writing && (self.unarchived.is_some() || !self.unwritten.is_empty()) {
+        let is_batch_due = self.unwritten.get_due_time().is_some_and(|time| time <= now);
+        if !self.is_writing && (self.unarchived.is_some() || is_batch_due) {
             self.is_writing = true;
-            let items = std::mem::take(&mut self.unwritten);
+            let items = self.unwritten.take_items();
             outbox.start_job(Task::Write { items, finalized: self.unarchived.take() });
         }
         self.update_next_pieces(now);
@@ -410,7 +425,7 @@ impl Backfill {
             ..self.progress
         };
         metrics::gauge!("cassowary_history_missing_items").set(missing_count as f64);
-        let (urgent, deferred) = match &self.link {
+        let (mut urgent, deferred) = match &self.link {
             Some(link) => (link.list_missing(), Inventory::default()),
             None if coverage.is_at_reserve() => Default::default(),
             None if is_anchor_current => (missing.urgent.clone(), missing.deferred.clone()),
@@ -426,6 +441,7 @@ impl Backfill {
                         == Some(target)
             }
         });
+        self.unwritten.delayed_items.iter().for_each(|item| urgent.remove(*item));
         self.items.set_missing(urgent, &deferred, now);
         self.missing = missing;
         self.meter.unverified_payload_slot_count = coverage.count_unverified_payload_slots();

@@ -27,6 +27,7 @@ mod shares;
 mod spans;
 mod states;
 mod transfer;
+mod write_batch;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
