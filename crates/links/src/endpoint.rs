@@ -31,11 +31,20 @@ pub struct LinkEndpoint<D> {
     link: Option<AccessLink>,
     state: AccessState,
     held: Schedule<(Stage, D)>,
+    is_urgent: fn(&D) -> bool,
 }
 
 impl<D> LinkEndpoint<D> {
-    pub fn new(link: Option<AccessLink>, loss_seed: u64) -> Self {
-        Self { link, state: AccessState::new(loss_seed), held: Schedule::new() }
+    /// Only the datagrams with `is_urgent` must be on time.
+    pub fn new(link: Option<AccessLink>, loss_seed: u64, is_urgent: fn(&D) -> bool) -> Self {
+        Self { link, state: AccessState::new(loss_seed), held: Schedule::new(), is_urgent }
+    }
+
+    fn hold_datagram(&mut self, time: Duration, stage: Stage, datagram: D) {
+        match (self.is_urgent)(&datagram) {
+            true => self.held.insert_urgent(time, (stage, datagram)),
+            false => self.held.insert(time, (stage, datagram)),
+        }
     }
 
     /// Returns when an outgoing datagram of `length` bytes has left the uplink, or `None` if it is dropped.
@@ -59,13 +68,13 @@ impl<D> LinkEndpoint<D> {
         if self.held.len() < MAX_HELD_DATAGRAM_COUNT
             && let Some(time) = self.state.pass_path(time, path)
         {
-            self.held.insert(time, (stage, datagram));
+            self.hold_datagram(time, stage, datagram);
         }
     }
 
-    /// Returns when to call `poll_datagram` next, if only the datagrams with `is_urgent` must be on time.
-    pub fn get_deadline(&self, is_urgent: impl Fn(&D) -> bool) -> Option<Duration> {
-        self.held.find_deadline(|(_, datagram)| is_urgent(datagram))
+    /// Returns when to call `poll_datagram` next.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.held.get_urgent_deadline()
     }
 
     /// Returns the next datagram, of either direction, that has passed by `now`, and when it has.
@@ -76,7 +85,7 @@ impl<D> LinkEndpoint<D> {
                 return Some((time, datagram));
             };
             if let Some(time) = self.state.pass_downlink(time, length, link) {
-                self.held.insert(time, (Stage::Last, datagram));
+                self.hold_datagram(time, Stage::Last, datagram);
             }
         }
     }

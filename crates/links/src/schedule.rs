@@ -1,22 +1,30 @@
 //! Items that become due at given times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Items with equal times leave in the order of their insertion.
 pub(crate) struct Schedule<T> {
     items: BTreeMap<(Duration, u64), T>,
+    /// The keys of the items that are not deferrable.
+    urgent_keys: BTreeSet<(Duration, u64)>,
     insertion_count: u64,
 }
 
 impl<T> Schedule<T> {
     pub fn new() -> Self {
-        Self { items: BTreeMap::new(), insertion_count: 0 }
+        Self { items: BTreeMap::new(), urgent_keys: BTreeSet::new(), insertion_count: 0 }
     }
 
     pub fn insert(&mut self, time: Duration, item: T) {
         self.items.insert((time, self.insertion_count), item);
         self.insertion_count += 1;
+    }
+
+    /// Like `insert`, for an item that `get_urgent_deadline` counts.
+    pub fn insert_urgent(&mut self, time: Duration, item: T) {
+        self.urgent_keys.insert((time, self.insertion_count));
+        self.insert(time, item);
     }
 
     pub fn len(&self) -> usize {
@@ -27,15 +35,16 @@ impl<T> Schedule<T> {
         self.items.first_key_value().map(|((time, _), _)| *time)
     }
 
-    /// Returns the time of the earliest item for which `filter` holds.
-    pub fn find_deadline(&self, filter: impl Fn(&T) -> bool) -> Option<Duration> {
-        self.items.iter().find(|(_, item)| filter(item)).map(|((time, _), _)| *time)
+    pub fn get_urgent_deadline(&self) -> Option<Duration> {
+        self.urgent_keys.first().map(|(time, _)| *time)
     }
 
     /// Removes the earliest item, with its time, if that is not after `now`.
     pub fn pop_due(&mut self, now: Duration) -> Option<(Duration, T)> {
-        let entry = self.items.first_entry()?;
-        let (time, _) = *entry.key();
-        (time <= now).then(|| (time, entry.remove()))
+        let (key, item) = self.items.first_entry().filter(|it| it.key().0 <= now)?.remove_entry();
+        if self.urgent_keys.first() == Some(&key) {
+            self.urgent_keys.pop_first();
+        }
+        Some((key.0, item))
     }
 }

@@ -112,11 +112,11 @@ fn two_endpoints_deliver_like_the_virtual_links_whichever_applies_the_path() {
     // The burst lasts 20 ms, the queue holds 50 ms, and a datagram takes 0.1 ms.
     assert_eq!(expected.len(), 700);
     for [sender_path, receiver_path] in [[path, Path::default()], [Path::default(), path]] {
-        let [mut sender, mut receiver] = access_links.map(|link| LinkEndpoint::new(Some(link), 1));
+        let [mut sender, mut receiver] =
+            access_links.map(|link| LinkEndpoint::new(Some(link), 1, |_| true));
         (0..2000).for_each(|index| sender.send(Duration::ZERO, sender_path, LENGTH, index));
         let mut deliveries = Vec::new();
-        while let Some(now) =
-            sender.get_deadline(|_| true).into_iter().chain(receiver.get_deadline(|_| true)).min()
+        while let Some(now) = sender.get_deadline().into_iter().chain(receiver.get_deadline()).min()
         {
             if let Some((_, index)) = sender.poll_datagram(now) {
                 receiver.receive(now, receiver_path, LENGTH, index);

@@ -122,8 +122,15 @@ impl NetworkCore {
                 let kind =
                     SERVICES.iter().take_while(|(other, ..)| *other != service).count() as u8;
                 let (record, has_priority) = (Record { kind, body }, service != Service::History);
-                let request =
-                    Request { channel, id, record, max_response_bytes, timeout, has_priority };
+                let request = Request {
+                    channel,
+                    id,
+                    record,
+                    max_response_bytes,
+                    timeout,
+                    has_priority,
+                    is_polled: service == Service::History,
+                };
                 if self.transport.send_request(state.connection, request) {
                     *count += 1;
                     if channel == ChannelId::History && max_response_bytes > SMALL_RESPONSE_BYTES {

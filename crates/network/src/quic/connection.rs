@@ -13,6 +13,7 @@ use quinn_proto::{
 use super::events::{CloseCause, ConnectionId, Events, Transmit, TransportEvent};
 use super::feedback::Path;
 use super::pacer::Pacer;
+use super::polling::{POLLING_HINT, PeerPolling};
 use super::record::RecordReader;
 use super::requests::Requests;
 use super::sender::{Queue, Sender, Urgency};
@@ -42,6 +43,7 @@ pub struct Connection {
     pub sender: Sender,
     /// Spreads bulk transfers over the round trip.
     pub pacer: Pacer,
+    pub polling: PeerPolling,
     pub requests: Requests,
     /// The connections on which the peer is receiving responses. A one-byte QUIC datagram reports it.
     pub peer_download_count: usize,
@@ -127,6 +129,7 @@ impl Connection {
             path: Path::new(&quic, now),
             sender: Sender::default(),
             pacer: Pacer::new(f64::MAX, now),
+            polling: PeerPolling::default(),
             requests: Requests::default(),
             peer_download_count: 1,
             flush_queue: None,
@@ -283,6 +286,7 @@ impl Connection {
         buffer.clear();
         let Some(transmit) = self.quic.poll_transmit(now, packet_count, buffer) else {
             (self.flush_queue, self.urgency) = (None, Urgency::Deferrable);
+            self.polling.has_waking_packet = false;
             return None;
         };
         let transmit = self.address_transmit(transmit);
@@ -322,6 +326,7 @@ impl Connection {
                 Event::Stream(event) => self.handle_stream_event(event, events, now)?,
                 Event::DatagramReceived => {
                     while let Some(datagram) = self.quic.datagrams().recv() {
+                        self.polling.is_supported |= datagram[..] == POLLING_HINT;
                         if let [count] = datagram[..] {
                             self.peer_download_count = count.into();
                         }

@@ -39,11 +39,17 @@ fn get_hints(packet: &mut [u8]) -> Option<&mut [u8; HINT_BYTES]> {
     packet.split_first_mut().filter(|(flags, _)| **flags & 0x80 == 0)?.1.first_chunk_mut()
 }
 
-/// Every `MAX_PACKETS_PER_WAKEUP`th packet of `batch` wakes the receiver and, with `is_urgent`, the last.
-pub fn write_hints(batch: &mut [u8], segment_size: usize, is_urgent: bool, times: PacketTimes) {
+/// Every `MAX_PACKETS_PER_WAKEUP`th packet of `batch` wakes the receiver and, with `is_urgent`, the last. With
+/// `is_polled`, none does.
+pub fn write_hints(
+    batch: &mut [u8],
+    segment_size: usize,
+    (is_urgent, is_polled): (bool, bool),
+    times: PacketTimes,
+) {
     let mut byte_count = 0;
     for (index, packet) in (usize::from(!is_urgent)..).zip(batch.chunks_mut(segment_size).rev()) {
-        let is_waking = index % MAX_PACKETS_PER_WAKEUP == 0;
+        let is_waking = !is_polled && index % MAX_PACKETS_PER_WAKEUP == 0;
         byte_count = if is_waking { 0 } else { byte_count + packet.len() as u16 };
         if let Some(hints) = get_hints(packet) {
             let values = [byte_count, times.arrival_ticks, times.send_ticks];
@@ -65,11 +71,13 @@ mod tests {
 
     #[test]
     fn joined_packets_are_deferrable_only_if_each_is() {
-        for (is_urgent, waking_indices) in [(true, [4, 14].as_slice()), (false, &[5])] {
+        for (modes, waking_indices) in
+            [((true, false), [4, 14].as_slice()), ((false, false), &[5]), ((true, true), &[])]
+        {
             let original = [0x40, 0, 0, 0, 0, 0, 0, 7].repeat(15);
             let times = PacketTimes { arrival_ticks: 500, send_ticks: 999 };
             let mut batch = original.clone();
-            write_hints(&mut batch, 8, is_urgent, times);
+            write_hints(&mut batch, 8, modes, times);
             for range in (0..15).flat_map(|start| (start + 1..=15).map(move |end| start..end)) {
                 let expected = !waking_indices.iter().any(|index| range.contains(index));
                 assert_eq!(is_deferrable(&batch[8 * range.start..8 * range.end]), expected);

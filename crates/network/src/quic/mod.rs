@@ -12,6 +12,7 @@ mod load;
 #[cfg(feature = "testing")]
 mod null_crypto;
 mod pacer;
+mod polling;
 mod rebinding;
 mod record;
 mod requests;
@@ -44,6 +45,7 @@ use self::events::Events;
 pub use self::events::{CloseCause, ConnectionId, Transmit, TransportEvent};
 pub use self::hints::{MARK_RANGE, is_deferrable};
 use self::pacer::Pacer;
+use self::polling::Poller;
 pub use self::record::Record;
 pub use self::requests::Request;
 use self::scheduler::Scheduler;
@@ -92,6 +94,7 @@ pub struct Transport {
     /// Packets without a connection: retries, resets and closes.
     unpaced_packets: VecDeque<(Transmit, Vec<u8>)>,
     scheduler: Scheduler,
+    poller: Poller,
     uplink: Uplink,
     upload_cap: Option<Pacer>,
     download_cap: Option<Pacer>,
@@ -119,6 +122,7 @@ impl Transport {
             events: VecDeque::new(),
             unpaced_packets: VecDeque::new(),
             scheduler: Scheduler::new(),
+            poller: Poller::new(now),
             uplink: Uplink::new(now),
             upload_cap: config.upload_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
             download_cap: config.download_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
@@ -139,7 +143,8 @@ impl Transport {
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         let timers = self.slots.iter().filter_map(|(_, deadline)| *deadline);
         let turn = self.select_queue().map(|(_, time)| time);
-        let deadline = timers.chain(turn).chain(self.get_download_deadline()).min()?;
+        let others = [turn, self.get_download_deadline(), self.poller.get_deadline()];
+        let deadline = timers.chain(others.into_iter().flatten()).min()?;
         Some(self.origin.1 + (deadline - self.origin.0))
     }
 
@@ -265,7 +270,9 @@ impl Transport {
             return;
         }
         let arrived_at = self.get_instant(arrival_time);
-        let is_inside_batch = bytes.len() == PACKET_BYTES && is_deferrable(&bytes);
+        let is_waking = !is_deferrable(&bytes);
+        let is_inside_batch = bytes.len() == PACKET_BYTES && !is_waking;
+        self.poller.received_bytes += bytes.len();
         let times = hints::remove_hints(&mut bytes);
         let mut reply = Vec::new();
         self.token_clock.0.store((self.now - self.origin.0).as_secs(), Ordering::Relaxed);
@@ -277,6 +284,7 @@ impl Transport {
                     return;
                 };
                 connection.reply_deadline = None;
+                connection.polling.has_waking_packet |= is_waking;
                 connection.local_ip = connection.local_ip.or(local_ip);
                 connection.handle_packet(source, event);
                 let arrival_ticks = hints::count_ticks(arrived_at - self.origin.0);
@@ -333,6 +341,7 @@ impl Transport {
     }
 
     pub fn run_timers(&mut self) {
+        self.poller.run_timer(self.now);
         for index in 0..self.slots.len() {
             if let (id, Some(deadline)) = self.slots[index]
                 && deadline <= self.now

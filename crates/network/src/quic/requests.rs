@@ -11,6 +11,7 @@ use quinn_proto::{Dir, StreamId};
 use super::Transport;
 use super::connection::{Connection, ReadEnd, read_stream};
 use super::events::{ConnectionId, Events, TransportEvent};
+use super::polling::{POLLING_HINT, RECEIVER_POLL_DURATION};
 use super::record::{Record, RecordReader};
 use super::sender::{Queue, Urgency};
 use crate::channel::ChannelId;
@@ -31,6 +32,8 @@ pub struct Request {
     pub timeout: Duration,
     /// The response gets a larger share of the download limit.
     pub has_priority: bool,
+    /// The server sends a long response in `Queue::History`.
+    pub is_polled: bool,
 }
 
 struct OpenRequest {
@@ -112,9 +115,12 @@ impl Connection {
     }
 
     fn remove_request(&mut self, stream: StreamId) -> Option<Request> {
-        self.raise_urgency(Urgency::Waking);
-        self.quic.recv_stream(stream).stop(0u32.into()).ok();
+        // It fails for a stream that has been read to its end.
+        if self.quic.recv_stream(stream).stop(0u32.into()).is_ok() {
+            self.raise_urgency(Urgency::Waking);
+        }
         if self.sender.count_unsent_bytes(stream) > 0 {
+            self.raise_urgency(Urgency::Waking);
             self.sender.cancel_message(&mut self.quic, stream);
         }
         self.requests.open.remove(&stream).map(|open| open.request)
@@ -140,8 +146,11 @@ impl Connection {
         events: &mut Events,
         now: Instant,
     ) -> (usize, bool) {
-        // The server's congestion window waits for the acknowledgement.
-        self.raise_urgency(Urgency::Waking);
+        // The server's congestion window waits for the acknowledgement, and under a `limit` its stream for credit.
+        self.flush_queue.get_or_insert(Queue::Urgent);
+        if self.polling.has_waking_packet || limit < usize::MAX {
+            self.raise_urgency(Urgency::Waking);
+        }
         let Some(open) = self.requests.open.get_mut(&stream) else { return (0, false) };
         let (byte_count, end) = read_stream(&mut self.quic, stream, &mut open.reader, limit);
         let step_count = open.received_bytes / MIN_PROGRESS_BYTES;
@@ -242,12 +251,15 @@ impl Connection {
 impl Transport {
     /// Yields exactly one `TransportEvent::Response`, unless it returns false: the connection is closed.
     pub fn send_request(&mut self, id: ConnectionId, mut request: Request) -> bool {
-        let now = self.now;
+        let (now, is_unlimited) = (self.now, self.download_cap.is_none());
         let others = self.connections.values().filter(|it| it.id != id);
         let download_count = 1 + others.filter(|it| it.requests.count_received_bytes() > 0).count();
         let Some(connection) = self.touch_connection(id) else { return false };
         let hint = vec![u8::try_from(download_count).unwrap_or(u8::MAX)];
         connection.quic.datagrams().send(hint.into(), true).ok();
+        if request.is_polled && is_unlimited {
+            connection.quic.datagrams().send(POLLING_HINT.as_slice().into(), true).ok();
+        }
         request.timeout = request.timeout.min(MAX_TIMEOUT);
         connection.requests.waiting[request.channel as usize].push_back((request, now));
         connection.start_requests(now);
@@ -277,11 +289,16 @@ impl Transport {
         for stream in std::mem::take(&mut connection.requests.readable) {
             let Some(open) = connection.requests.open.get(&stream) else { continue };
             let is_live = open.request.channel == ChannelId::Live;
+            let (is_polled, earlier_bytes) = (open.request.is_polled, open.received_bytes);
             match self.download_cap.as_mut().filter(|_| !is_live) {
                 None => {
                     let (byte_count, _) =
                         connection.read_response(stream, usize::MAX, &mut self.events, self.now);
                     self.live_response_bytes.0 += if is_live { byte_count } else { 0 };
+                    let is_long = earlier_bytes + byte_count >= MIN_PROGRESS_BYTES;
+                    if is_polled && is_long && connection.allows_polling() {
+                        self.poller.extend_polling(RECEIVER_POLL_DURATION, self.now);
+                    }
                 }
                 Some(_) if open.deadline.is_none() => {}
                 Some(cap) => {

@@ -35,6 +35,8 @@ struct Turn {
     packet_count: usize,
     /// False for acknowledgements, which must not count against a peer's share.
     is_charged: bool,
+    /// No packet wakes the peer.
+    is_polled: bool,
 }
 
 /// The connections that wait for a turn of one queue.
@@ -263,7 +265,13 @@ impl Transport {
             quantum = quantum.min(paced_count.max(batch_count));
         }
         if connection.flush_queue == Some(queue) && queue != Queue::Urgent {
-            return Some(Turn { id, queue, packet_count: quantum, is_charged: true });
+            return Some(Turn {
+                id,
+                queue,
+                packet_count: quantum,
+                is_charged: true,
+                is_polled: false,
+            });
         }
         if connection.is_windowed(queue, now) {
             quantum = quantum.min(connection.count_window_packets(queue));
@@ -279,6 +287,9 @@ impl Transport {
         {
             connection.path.window.extend_overrun(now);
         }
+        let is_long = queue == Queue::History && byte_count >= MIN_PROGRESS_BYTES;
+        let poll_duration = is_long.then(|| connection.start_polled_batch(now)).flatten();
+        poll_duration.inspect(|duration| self.poller.extend_polling(*duration, now));
         if byte_count > 0 {
             connection.path.expect_acknowledgement(byte_count, now);
             connection.raise_urgency(urgency);
@@ -292,11 +303,12 @@ impl Transport {
             queue,
             packet_count: packet_count + SPARE_PACKET_COUNT,
             is_charged: byte_count > 0,
+            is_polled: poll_duration.is_some(),
         })
     }
 
     fn continue_turn(&mut self, turn: Turn, buffer: &mut Vec<u8>) -> Option<Transmit> {
-        let Turn { id, queue, packet_count, is_charged } = turn;
+        let Turn { id, queue, packet_count, is_charged, is_polled } = turn;
         let connection = self.connections.get_mut(&id)?;
         let batch_size = packet_count.min(MAX_BATCH_PACKETS);
         let Some((transmit, urgency)) = connection.write_packets(batch_size, buffer, self.now)
@@ -307,7 +319,8 @@ impl Transport {
         let send_ticks = hints::count_ticks(self.now - self.origin.0);
         let times =
             PacketTimes { arrival_ticks: connection.path.delay_meter.arrival_ticks, send_ticks };
-        hints::write_hints(buffer, transmit.segment_size, urgency > Urgency::Deferrable, times);
+        let modes = (urgency > Urgency::Deferrable, is_polled);
+        hints::write_hints(buffer, transmit.segment_size, modes, times);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
         let wire_bytes = buffer.len() + sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
         if urgency == Urgency::Urgent {

@@ -87,6 +87,8 @@ pub struct Window {
     interval: Round,
     /// The bytes a second that were acknowledged of the previous `interval`.
     delivered_rate: f64,
+    /// The queueing delay of the last round.
+    last_delay: Duration,
 }
 
 impl Window {
@@ -104,6 +106,7 @@ impl Window {
             round: Round::new(now),
             interval: Round::new(now),
             delivered_rate: 0.0,
+            last_delay: Duration::ZERO,
         }
     }
 
@@ -114,6 +117,11 @@ impl Window {
     /// During a `Suspension`, a batch would be a large part of the queue that the window keeps short.
     pub fn get_max_batch_packets(&self) -> usize {
         if self.suspension.is_some() { 1 } else { MAX_PACKETS_PER_WAKEUP }
+    }
+
+    /// Returns whether the path's queue is far above `TARGET_DELAY`, as beside a loss-based flow.
+    pub fn is_competing(&self) -> bool {
+        self.last_delay > 2 * TARGET_DELAY
     }
 
     /// Returns the bytes a second that spread the window over a round trip.
@@ -180,6 +188,7 @@ impl Window {
     }
 
     fn finish_round(&mut self, round: &Round, round_trip: Duration, now: Instant) {
+        self.last_delay = round.min_delay;
         let sent_bytes = round.acknowledged_bytes + round.lost_bytes;
         let is_used = sent_bytes >= self.bytes * MIN_USED_SHARE;
         let has_overflowed = round.has_overflowed();

@@ -72,6 +72,8 @@ pub struct TestNode {
     pub is_consumer_stopped: bool,
     /// It runs only at multiples of this time, and so acknowledges late.
     pub run_interval: Option<Duration>,
+    /// How often it has run, after a packet or a timer.
+    pub run_count: usize,
     deadline: Timestamp,
     overdue_count: usize,
 }
@@ -114,6 +116,7 @@ impl TestNetwork {
             refusal: None,
             is_consumer_stopped: false,
             run_interval: None,
+            run_count: 0,
             deadline: now,
             overdue_count: 0,
         };
@@ -255,6 +258,7 @@ impl TestNetwork {
                 return;
             }
         }
+        node.run_count += 1;
         node.core.run_timers(now);
         while let Some((channel, event)) = ChannelId::ALL
             .into_iter()

@@ -63,6 +63,28 @@ fn channel_gets_the_progress_of_its_response_at_a_bounded_rate() {
 }
 
 #[test]
+fn download_from_many_peers_fills_the_link_with_few_wakeups() {
+    let mut network = TestNetwork::connect([AccessLink::HOME; 9], 1);
+    network.nodes[0].is_downloading = true;
+    for id in 0..48 {
+        let request = create_request(id, 1 + id as usize % 8, Service::History, 80_000);
+        network.send_command(0, ChannelId::History, NetworkCommand::Request(request));
+    }
+    network.run_for(5 * SECOND);
+    (network.nodes[0].run_count, network.nodes[0].downloaded_bytes) = (0, 0);
+    network.run_for(10 * SECOND);
+    let TestNode { run_count, downloaded_bytes, .. } = network.nodes[0];
+    assert!(downloaded_bytes > 105_000_000, "{downloaded_bytes} bytes");
+    assert!(run_count < 7000, "{run_count} wake-ups");
+
+    network.nodes[0].is_downloading = false;
+    network.run_for(3 * SECOND);
+    network.nodes[0].run_count = 0;
+    network.run_for(10 * SECOND);
+    assert!(network.nodes[0].run_count < 300, "{} wake-ups", network.nodes[0].run_count);
+}
+
+#[test]
 fn request_times_out_once_its_response_stops() {
     let mut network = TestNetwork::connect([AccessLink::SLOW_HOME; 2], 1);
     let request = create_request(1, 0, Service::History, 16 << 20);

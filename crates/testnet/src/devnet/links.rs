@@ -88,7 +88,9 @@ impl EmulatedLinks {
             host_indices,
             peers: peers.collect(),
             partitions,
-            endpoint: LinkEndpoint::new(plan.get_link(process), loss_seed),
+            endpoint: LinkEndpoint::new(plan.get_link(process), loss_seed, |it| {
+                !is_deferrable(&it.bytes) || it.direction == Direction::Outbound
+            }),
             unheld: VecDeque::new(),
         }
     }
@@ -153,9 +155,7 @@ impl DatagramHook for EmulatedLinks {
     }
 
     fn get_next_deadline(&self) -> Option<Timestamp> {
-        let is_urgent =
-            |it: &Datagram| !is_deferrable(&it.bytes) || it.direction == Direction::Outbound;
-        Some(self.endpoint.get_deadline(is_urgent)? + TIMER_SLACK)
+        Some(self.endpoint.get_deadline()? + TIMER_SLACK)
     }
 }
 

@@ -136,6 +136,7 @@ fn create_request(record: Record) -> Request {
         max_response_bytes: usize::MAX,
         timeout: TIMEOUT,
         has_priority: false,
+        is_polled: false,
     }
 }
 
