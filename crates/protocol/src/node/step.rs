@@ -95,11 +95,12 @@ impl Node {
         let key_jobs = signing_job.into_iter().chain(self.readiness.record.take_job());
         let store_jobs = self.get_chain().get_store().take_jobs();
         let prefetch_job = self.importer.chain.take_prefetch_job();
-        for job in key_jobs.chain(store_jobs).chain(self.sync.take_jobs()).chain(prefetch_job) {
+        for job in key_jobs.chain(store_jobs).chain(self.sync.take_read_job()).chain(prefetch_job) {
             driver.start_disk_job(job);
         }
         let vote_jobs = self.vote_job.queue.take_job().into_iter().chain(self.sync.take_vote_job());
-        for job in self.importer.pools.operations.take_jobs().chain(vote_jobs) {
+        let jobs = vote_jobs.chain(self.sync.take_authentication_job());
+        for job in self.importer.pools.operations.take_jobs().chain(jobs) {
             driver.start_verification_job(job);
         }
     }

@@ -316,9 +316,14 @@ impl Sync {
         last_block.map_or(0, |block| block.slot).max(finalized_slot).saturating_add(1)
     }
 
-    /// Returns the jobs that read a response and that authenticate fetched blocks, once.
-    pub fn take_jobs(&mut self) -> impl Iterator<Item = DiskJob> + use<> {
-        self.server.take_job().into_iter().chain(self.authentication.take_job())
+    /// Returns the job that reads a response, once.
+    pub fn take_read_job(&mut self) -> Option<DiskJob> {
+        self.server.take_job()
+    }
+
+    /// Returns the job that authenticates fetched blocks, once.
+    pub fn take_authentication_job(&mut self) -> Option<DiskJob> {
+        self.authentication.take_job()
     }
 
     /// Runs the job that fetched blocks wait for. Call it after each `poll`, unless a driver runs the jobs.
