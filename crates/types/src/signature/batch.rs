@@ -2,7 +2,7 @@
 
 use blst::{MultiPoint, min_pk as curve};
 
-use super::bls::validate_signatures;
+use super::bls::validate_signature;
 use super::bls_batch::{Batch, Claim};
 use super::key_hint::sum_keys;
 use super::{Signature, SignatureScheme, SignerKey, VerifiedSignature, stand_in};
@@ -12,18 +12,8 @@ enum Status {
     Invalid,
     /// It holds the points under BLS.
     Valid(Option<Box<VerifiedSignature>>),
-    /// It is among `SignatureBatch::encoded`.
-    Encoded,
     /// With its index in `SignatureBatch::pending`.
     Pending(usize),
-}
-
-/// A claim whose signature is not decompressed yet, since several are faster together.
-struct EncodedClaim {
-    index: usize,
-    key: curve::PublicKey,
-    message: Root,
-    signature: Signature,
 }
 
 /// Collects signatures and verifies them together, when a result is first needed. A signature that
@@ -31,13 +21,12 @@ struct EncodedClaim {
 pub struct SignatureBatch {
     scheme: SignatureScheme,
     statuses: Vec<Status>,
-    encoded: Vec<EncodedClaim>,
     pending: Batch,
 }
 
 /// Returns the status of the BLS claim that the signers of `parts` and all of `keys` signed `message`.
 fn add_claim(
-    (encoded, index): (&mut Vec<EncodedClaim>, usize),
+    pending: &mut Batch,
     parts: &[VerifiedSignature],
     keys: impl Iterator<Item: SignerKey>,
     message: Root,
@@ -64,16 +53,17 @@ fn add_claim(
         Some(known) if (known.key, known.message) == (key, message) => {
             Status::Valid(Some(known.into()))
         }
-        _ => {
-            encoded.push(EncodedClaim { index, key, message, signature: *signature });
-            Status::Encoded
-        }
+        _ => Status::Pending(pending.add(Claim {
+            key,
+            message,
+            point: validate_signature(signature)?,
+        })),
     })
 }
 
 impl SignatureBatch {
     pub fn new(scheme: SignatureScheme) -> Self {
-        Self { scheme, statuses: Vec::new(), encoded: Vec::new(), pending: Batch::default() }
+        Self { scheme, statuses: Vec::new(), pending: Batch::default() }
     }
 
     /// Like `new`, for signatures that will not recur and would displace others from the cache.
@@ -108,30 +98,14 @@ impl SignatureBatch {
                 && keys.peek().is_some()
                 && stand_in::fast_aggregate_verify(keys, message, signature))
             .then_some(Status::Valid(None)),
-            SignatureScheme::Bls => {
-                add_claim((&mut self.encoded, self.statuses.len()), parts, keys, message, signature)
-            }
+            SignatureScheme::Bls => add_claim(&mut self.pending, parts, keys, message, signature),
         };
         self.statuses.push(status.unwrap_or(Status::Invalid));
         self.statuses.len() - 1
     }
 
-    fn decode_claims(&mut self) {
-        if self.encoded.is_empty() {
-            return;
-        }
-        let points =
-            validate_signatures(&Vec::from_iter(self.encoded.iter().map(|it| it.signature)));
-        for (EncodedClaim { index, key, message, .. }, point) in self.encoded.drain(..).zip(points)
-        {
-            let pending_index = point.map(|point| self.pending.add(Claim { key, message, point }));
-            self.statuses[index] = pending_index.map_or(Status::Invalid, Status::Pending);
-        }
-    }
-
     /// Returns whether every claim is valid.
     pub fn verify(&mut self) -> bool {
-        self.decode_claims();
         !self.statuses.iter().any(|status| matches!(status, Status::Invalid))
             && self.pending.verify_all()
     }
@@ -144,9 +118,8 @@ impl SignatureBatch {
 
     /// Returns the points of the claim at `index`, if it is a valid one of BLS.
     pub fn find_verified(&mut self, index: usize) -> Option<VerifiedSignature> {
-        self.decode_claims();
         match &self.statuses[index] {
-            Status::Invalid | Status::Encoded => None,
+            Status::Invalid => None,
             Status::Valid(verified) => verified.as_deref().copied(),
             Status::Pending(index) => self.pending.verify_claim(*index),
         }

@@ -6,15 +6,13 @@ use blst::{MultiPoint, min_pk as curve};
 use super::cache::{load_message_point, record_message_point};
 use super::curve::{MessagePoint, is_pairing_equal};
 use super::key_hint::sum_keys;
-#[cfg(target_arch = "x86_64")]
-use super::lanes::{LANE_COUNT, Lanes, MIN_VALIDATION_COUNT};
 use super::{PublicKey, SecretKey, Signature, SignerKey, VerifiedSignature};
 use crate::Root;
 use crate::hash::hash_parts;
 
 pub(super) const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
-pub(super) const GROUP_ORDER: U256 =
+const GROUP_ORDER: U256 =
     uint!(0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001_U256);
 /// The first byte of the compressed point at infinity. The other bytes are zero.
 const INFINITY_PREFIX: [u8; 1] = [0xc0];
@@ -23,19 +21,6 @@ const INFINITY_PREFIX: [u8; 1] = [0xc0];
 /// valid key's signature.
 pub(super) fn validate_signature(signature: &Signature) -> Option<curve::Signature> {
     curve::Signature::sig_validate(signature.0.as_slice(), true).ok()
-}
-
-/// Is `validate_signature` for each of `signatures`, and several times as fast on a CPU with AVX-512 IFMA.
-pub(super) fn validate_signatures(signatures: &[Signature]) -> Vec<Option<curve::Signature>> {
-    let mut points = Vec::with_capacity(signatures.len());
-    #[cfg(target_arch = "x86_64")]
-    if let Some(lanes) = Lanes::detect() {
-        let chunks = signatures.chunks(LANE_COUNT).filter(|it| it.len() >= MIN_VALIDATION_COUNT);
-        points.extend(chunks.flat_map(|chunk| lanes.validate_signatures(chunk)));
-    }
-    points.resize(signatures.len(), None);
-    // Only `blst` refuses a signature.
-    points.into_iter().zip(signatures).map(|it| it.0.or_else(|| validate_signature(it.1))).collect()
 }
 
 /// Rejection sampling: 255 random bits are a valid scalar 9 times in 10.

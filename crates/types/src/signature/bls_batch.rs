@@ -7,8 +7,6 @@ use blst::{MultiPoint, blst_p1_affine, min_pk as curve};
 
 use super::cache::{VerifiedSignature, load_message_point, record_message_point};
 use super::curve::{MessagePoint, is_pairing_equal};
-#[cfg(target_arch = "x86_64")]
-use super::lanes::{COMBINATION_COUNTS, Lanes};
 use crate::Root;
 
 /// A failed range is split in this many parts. If every signature is invalid, finding all takes a
@@ -32,27 +30,29 @@ pub(super) struct Batch {
     pub is_uncached: bool,
 }
 
-/// Defines a function that returns the sum of `points` times `coefficients`, of which there are as many.
-macro_rules! define_combination {
-    ($name:ident, $point:ty) => {
-        fn $name(points: &[$point], coefficients: &[u64]) -> $point {
-            if coefficients == [1] {
-                return points[0];
-            }
-            #[cfg(target_arch = "x86_64")]
-            if let Some(lanes) =
-                Lanes::detect().filter(|_| COMBINATION_COUNTS.contains(&points.len()))
-            {
-                return <$point>::from_aggregate(&lanes.combine_points(points, coefficients));
-            }
-            let bytes = Vec::from_iter(coefficients.iter().flat_map(|it| it.to_le_bytes()));
-            <$point>::from_aggregate(&points.mult(&bytes, u64::BITS as usize))
-        }
-    };
+/// Returns the sum of `points` times `coefficients`, of which there are as many.
+fn combine_points<Point: Copy>(
+    points: &[Point],
+    coefficients: &[u64],
+    to_affine: fn(&<[Point] as MultiPoint>::Output) -> Point,
+) -> Point
+where
+    [Point]: MultiPoint,
+{
+    if coefficients == [1] {
+        return points[0];
+    }
+    let bytes = Vec::from_iter(coefficients.iter().flat_map(|it| it.to_le_bytes()));
+    to_affine(&points.mult(&bytes, u64::BITS as usize))
 }
 
-define_combination!(combine_keys, curve::PublicKey);
-define_combination!(combine_signatures, curve::Signature);
+fn combine_keys(keys: &[curve::PublicKey], coefficients: &[u64]) -> curve::PublicKey {
+    combine_points(keys, coefficients, curve::PublicKey::from_aggregate)
+}
+
+fn combine_signatures(points: &[curve::Signature], coefficients: &[u64]) -> curve::Signature {
+    combine_points(points, coefficients, curve::Signature::from_aggregate)
+}
 
 impl Batch {
     /// Returns the index of `claim`.

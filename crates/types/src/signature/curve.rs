@@ -71,14 +71,5 @@ pub(super) fn is_pairing_equal(
         .map(|(key, message)| (key.into(), message.0))
         .chain([(negated_generator, signature.into())])
         .unzip();
-    #[cfg(target_arch = "x86_64")]
-    if let Some(lanes) = super::lanes::Lanes::detect()
-        && !keys.contains(&blst_p1_affine::default())
-        && !points.contains(&blst_p2_affine::default())
-    {
-        let keys = Vec::from_iter(keys.into_iter().map(Into::into));
-        return lanes
-            .is_pairing_product_one(&keys, &Vec::from_iter(points.into_iter().map(Into::into)));
-    }
     blst_fp12::miller_loop_n(&points, &keys).final_exp() == blst_fp12::default()
 }

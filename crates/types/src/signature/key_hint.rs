@@ -11,11 +11,11 @@ use parking_lot::Mutex;
 
 use super::PublicKey;
 #[cfg(target_arch = "x86_64")]
-use super::lanes::{self, LANE_COUNT, Lanes};
+use super::square_root::{self, LANE_COUNT};
 
 pub const KEY_HINT_BYTES: usize = 48;
 /// The bits of a key's first byte that are not part of its x coordinate.
-pub(super) const FLAG_MASK: u8 = 0xe0;
+const FLAG_MASK: u8 = 0xe0;
 const COMPRESSION_FLAG: u8 = 0x80;
 /// Set if y exceeds `HALF_MODULUS`.
 const SIGN_FLAG: u8 = 0x20;
@@ -27,7 +27,7 @@ const HALF_MODULUS: [u8; KEY_HINT_BYTES] = hex!(
 );
 /// Keys whose cache misses overlap. They and their hints fit the L1 cache.
 const LOAD_BATCH_SIZE: usize = 64;
-/// Points that are added together, which in `blst` share their inversions. They fit the L2 cache.
+/// Points whose additions share their inversions. They fit the L2 cache.
 const SUM_BATCH_SIZE: usize = 2048;
 /// A few sync committees.
 const MAX_RECENT_HINT_COUNT: usize = 2048;
@@ -66,22 +66,25 @@ impl KeyHint {
     /// Is `compute` for each of `keys`, and several times as fast on a CPU with AVX-512 IFMA.
     pub fn compute_all(keys: &[&PublicKey]) -> Vec<Option<Self>> {
         #[cfg(target_arch = "x86_64")]
-        if let Some(lanes) = Lanes::detect() {
-            let chunks = keys.chunks(LANE_COUNT);
-            return chunks.flat_map(|keys| Self::compute_lanes(lanes, keys)).collect();
+        if is_x86_feature_detected!("avx512ifma") {
+            // SAFETY: the CPU has the instructions.
+            #[allow(unsafe_code)]
+            let compute_lanes = |keys| unsafe { Self::compute_lanes(keys) };
+            return keys.chunks(LANE_COUNT).flat_map(compute_lanes).collect();
         }
         keys.iter().copied().map(Self::compute).collect()
     }
 
     #[cfg(target_arch = "x86_64")]
-    fn compute_lanes(lanes: Lanes, keys: &[&PublicKey]) -> Vec<Option<Self>> {
+    #[target_feature(enable = "avx512ifma")]
+    fn compute_lanes(keys: &[&PublicKey]) -> Vec<Option<Self>> {
         let mut x_coordinates = [U384::ZERO; LANE_COUNT];
         for (x, key) in x_coordinates.iter_mut().zip(keys) {
             *x = U384::from_be_bytes(remove_flags(key));
         }
-        let y_coordinates = lanes.compute_y_coordinates(&x_coordinates);
+        let y_coordinates = square_root::compute_y_coordinates(x_coordinates);
         let select_sign = |(key, y): (&&PublicKey, U384)| {
-            [y, lanes::MODULUS - y].iter().find_map(|y| Self::decode(key, &y.to_be_bytes()))
+            [y, square_root::MODULUS - y].iter().find_map(|y| Self::decode(key, &y.to_be_bytes()))
         };
         keys.iter().zip(y_coordinates).map(select_sign).collect()
     }
@@ -99,14 +102,18 @@ impl KeyHint {
     pub fn decode_all(pairs: &[(&PublicKey, &[u8; KEY_HINT_BYTES])]) -> Option<Vec<Self>> {
         let mut hints = Vec::with_capacity(pairs.len());
         #[cfg(target_arch = "x86_64")]
-        while let Some(lanes) = Lanes::detect()
-            && let Some(chunk) = pairs[hints.len()..].first_chunk::<LANE_COUNT>()
+        while is_x86_feature_detected!("avx512ifma")
+            && let Some(lanes) = pairs[hints.len()..].first_chunk::<LANE_COUNT>()
         {
             let (mut x, mut y) = ([U384::ZERO; LANE_COUNT], [U384::ZERO; LANE_COUNT]);
-            for (lane, (key, bytes)) in chunk.iter().enumerate() {
+            for (lane, (key, bytes)) in lanes.iter().enumerate() {
                 [x[lane], y[lane]] = parse_coordinates(key, bytes)?;
             }
-            let converted = lanes.convert_y_coordinates(&[x, y])?;
+            // SAFETY: the CPU has the instructions.
+            #[allow(unsafe_code)]
+            let Some(converted) = (unsafe { square_root::convert_y_coordinates([x, y]) }) else {
+                break;
+            };
             hints.extend(converted.map(|y| Self(blst_fp { l: y.into_limbs() })));
         }
         for (key, bytes) in &pairs[hints.len()..] {
@@ -172,21 +179,9 @@ fn find_recent_hint(key: &PublicKey) -> Option<KeyHint> {
     Some(hint)
 }
 
-/// `keys` is not empty.
-fn add_keys(keys: &[(PublicKey, KeyHint)]) -> curve::AggregatePublicKey {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(lanes) = Lanes::detect().filter(|_| keys.len() >= lanes::MIN_KEY_COUNT) {
-        let get_point = |(key, hint): &(PublicKey, KeyHint)| {
-            [U384::from_be_bytes(remove_flags(key)), U384::from_limbs(hint.0.l)]
-        };
-        return lanes.sum_keys(&Vec::from_iter(keys.iter().map(get_point)));
-    }
-    Vec::from_iter(keys.iter().map(|(key, hint)| hint.to_point(key))).add()
-}
-
 /// Returns `None` if `keys` is empty, or one is not a point other than infinity.
 pub(super) fn sum_keys(mut keys: impl Iterator<Item: SignerKey>) -> Option<curve::PublicKey> {
-    let (mut batch, mut loaded_keys, mut sums) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut batch, mut points) = (Vec::new(), Vec::new());
     loop {
         batch.clear();
         batch.extend(keys.by_ref().take(LOAD_BATCH_SIZE));
@@ -198,21 +193,19 @@ pub(super) fn sum_keys(mut keys: impl Iterator<Item: SignerKey>) -> Option<curve
         let words = hints.iter().flatten().map(|hint| hint.0.l[0] ^ hint.0.l[5]);
         std::hint::black_box(words.fold(0, u64::wrapping_add));
         for (key, hint) in batch.iter().map(SignerKey::get_key).zip(hints) {
-            loaded_keys.push((*key, hint.copied().or_else(|| find_recent_hint(key))?));
+            points.push(hint.copied().or_else(|| find_recent_hint(key))?.to_point(key));
         }
-        if loaded_keys.len() >= SUM_BATCH_SIZE {
-            sums.push(add_keys(&loaded_keys));
-            loaded_keys.clear();
+        if points.len() >= SUM_BATCH_SIZE {
+            let sum = points.add().to_public_key();
+            points.clear();
+            points.push(sum);
         }
     }
-    match loaded_keys[..] {
-        [] => {}
-        [(key, hint)] if sums.is_empty() => return Some(hint.to_point(&key)),
-        _ => sums.push(add_keys(&loaded_keys)),
+    match points[..] {
+        [] => None,
+        [point] => Some(point),
+        _ => Some(points.add().to_public_key()),
     }
-    let mut sum = sums.pop()?;
-    sums.iter().for_each(|term| sum.add_aggregate(term));
-    Some(sum.to_public_key())
 }
 
 #[cfg(test)]
@@ -301,6 +294,17 @@ mod tests {
         };
         let decoded = decode_all(&keys, &encoded).unwrap();
         assert!(decoded.iter().map(|it| it.0).eq(hints.iter().map(|it| it.0)));
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx512ifma") {
+            let points = keys.iter().zip(&encoded).flat_map(|it| parse_coordinates(it.0, it.1));
+            for lanes in Vec::from_iter(points).as_chunks().0 {
+                let coordinates = [0, 1].map(|axis| lanes.map(|point| point[axis]));
+                // SAFETY: the CPU has the instructions.
+                #[allow(unsafe_code)]
+                let converted = unsafe { square_root::convert_y_coordinates(coordinates) };
+                assert!(converted.is_some(), "valid points take the slower path");
+            }
+        }
         for bit in 0..8 * KEY_HINT_BYTES {
             let (keys, encoded, index) = (&keys[bit..][..11], &encoded[bit..][..11], bit % 11);
             let (mut damaged_keys, mut damaged_hints) = (keys.to_vec(), encoded.to_vec());

@@ -7,7 +7,7 @@ mod cache;
 mod curve;
 mod key_hint;
 #[cfg(target_arch = "x86_64")]
-mod lanes;
+mod square_root;
 mod stand_in;
 #[cfg(test)]
 mod tests;
