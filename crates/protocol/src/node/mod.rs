@@ -431,6 +431,8 @@ impl Node {
         self.is_poll_unfinished = false;
         self.importer.import_staged(&mut self.commands)?;
         self.importer.import_ready(&mut Context { now, commands: &mut self.commands })?;
+        self.importer.pools.presence.own_digest =
+            self.readiness.renew_digest(self.config.get_slot_at(now));
         loop {
             self.refresh_head()?;
             let Importer { chain, pools, .. } = &mut self.importer;

@@ -30,8 +30,8 @@ pub const MIN_CHALLENGE_FANOUT: usize = 3;
 pub const MAX_CHALLENGE_ROUND_TICKS: usize = 12;
 /// A receipt is sent at once if the peer's digest was at most this many ticks old, and otherwise with the next digest.
 pub const MAX_FRESH_DIGEST_TICKS: u8 = 2;
-/// The node's own digests. It exceeds the ticks in a nonce's lifetime.
-pub const MAX_DIGEST_COUNT: usize = 128;
+/// The node's own digests. It exceeds the ticks and the slots in a nonce's lifetime.
+pub const MAX_DIGEST_COUNT: usize = 256;
 /// The newest heads and nominated digests whose receipts a node forwards.
 pub const MAX_CHALLENGE_SUBJECT_COUNT: usize = 32;
 pub const MAX_RECEIPTS_PER_MESSAGE: usize = 4;

@@ -78,6 +78,19 @@ fn create_receipt() -> (ChallengeRelay, Root, Bytes) {
 }
 
 #[test]
+fn block_depends_on_a_nonce_that_arrived_after_the_proposers_last_tick() {
+    let [mut waiting, mut proposer] = [1, 2].map(create_relay);
+    take_message(&mut proposer, Duration::ZERO);
+    proposer.handle_message(PEER, &take_message(&mut waiting, Duration::ZERO)).unwrap();
+    let time = SLOT_DURATION / 24;
+    proposer.renew_digest(1, time);
+    let root = proposer.get_digest();
+    [&mut waiting, &mut proposer].into_iter().for_each(|relay| relay.add_subject(root, root));
+    waiting.handle_message(PEER, &take_message(&mut proposer, time)).unwrap();
+    assert_eq!(waiting.find_nonce_time(root, time), Some(Duration::ZERO));
+}
+
+#[test]
 fn receipt_with_any_changed_bit_proves_nothing() {
     let (mut relay, root, body) = create_receipt();
     let message = ChallengeMessage::from_ssz_bytes(&body).unwrap();

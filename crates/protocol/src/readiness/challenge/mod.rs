@@ -119,6 +119,12 @@ impl ReadinessMachine {
         Ok(())
     }
 
+    /// Returns the digest for a block of `slot`.
+    pub fn renew_digest(&mut self, slot: Slot) -> Root {
+        self.relay.renew_digest(slot, self.clocks.boot_time);
+        self.relay.get_digest()
+    }
+
     /// Runs the relay, and returns the digest that the node's validators may sign.
     pub fn exchange_digests(&mut self, commands: &mut Vec<NetworkCommand>) -> Root {
         if matches!(&self.phase, Phase::Waiting(wait) if wait.awaits_nonce(self.clocks.system_time))

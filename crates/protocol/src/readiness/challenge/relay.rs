@@ -10,7 +10,7 @@ use std::time::Duration;
 use cassowary_types::hash::{hash_pair, hash_parts};
 use cassowary_types::p2p::{NetworkCommand, OutboundRequest, PeerId, Refusal, RequestId, Service};
 use cassowary_types::share::truncate_to_digest;
-use cassowary_types::{Decode, Encode, NetworkConfig, Root, Timestamp};
+use cassowary_types::{Decode, Encode, NetworkConfig, Root, Slot, Timestamp};
 
 use crate::readiness::limits::*;
 
@@ -116,6 +116,8 @@ pub struct ChallengeRelay {
     /// The last peer in round-robin order that was sent a digest.
     cursor: PeerId,
     next_tick_time: Duration,
+    /// Of the last call of `renew_digest`.
+    renewed_slot: Slot,
     /// Whether a subject has got its first proof, which is forwarded before the next tick.
     has_new_proof: bool,
     revision: u64,
@@ -140,6 +142,7 @@ impl ChallengeRelay {
             remaining_tick_count: 0,
             cursor: PeerId(hash_parts(&[b"cursor", seed.as_slice()])),
             next_tick_time: Duration::ZERO,
+            renewed_slot: 0,
             has_new_proof: false,
             revision: 0,
             request_count: 0,
@@ -261,15 +264,19 @@ impl ChallengeRelay {
         self.is_active().then_some(time)
     }
 
+    /// Adds the peers' digests that have arrived since the last tick, once for each `slot`, so that its block has them.
+    pub fn renew_digest(&mut self, slot: Slot, time: Duration) {
+        if std::mem::replace(&mut self.renewed_slot, slot) != slot && self.is_active() {
+            self.add_digest(time);
+        }
+    }
+
     fn add_digest(&mut self, time: Duration) {
         self.seed = hash_parts(&[b"seed", self.seed.as_slice()]);
         let nonce = truncate_to_digest(hash_parts(&[b"nonce", self.seed.as_slice()]));
         let leaves = self.peers.iter().filter_map(|(id, peer)| Some((*id, peer.digest?)));
         let (peers, mut leaves): (Vec<_>, Vec<_>) = leaves.unzip();
         leaves.push(nonce);
-        self.peers
-            .values_mut()
-            .for_each(|peer| peer.digest_age = peer.digest_age.saturating_add(1));
         let mut fresh_peers = peers.clone();
         fresh_peers.retain(|id| self.peers[id].digest_age <= MAX_FRESH_DIGEST_TICKS);
         let levels = build_levels(leaves);
@@ -325,6 +332,9 @@ impl ChallengeRelay {
         let mut tick_peers = Vec::new();
         if self.next_tick_time <= time {
             tick_peers = self.select_tick_peers();
+            for peer in self.peers.values_mut() {
+                peer.digest_age = peer.digest_age.saturating_add(1);
+            }
             self.add_digest(time);
             self.remaining_tick_count -= 1;
             self.next_tick_time = time + self.tick_duration;
