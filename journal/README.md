@@ -35,6 +35,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [key-hints](key-hints.md): Key hints
 - [nonce](nonce.md): Nonces through a graph of hashes
 - [verified-signatures](verified-signatures.md): Verifying no signature twice
+- [parent-signature](parent-signature.md): A block commits to its parent's signature
 - [covered-blocks](covered-blocks.md): Forward sync with covered blocks
 - [large-registry](large-registry.md): A registry of millions
 - [vote-jobs](vote-jobs.md): Votes are verified in jobs
@@ -649,5 +650,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F852](bugs/F852-exported-key-moved-twice.md): A key that had moved without `--remove` moved again
 - [F853](bugs/F853-refused-import-forgot-lost-keys.md): A refused import made a directory forget its lost keys
 - [F854](bugs/F854-waiting-requests-outranked.md): A restart of the signer lost the next slot's votes
+- [F920](bugs/F920-forwarded-block-of-a-later-version.md): A proposer could make peers of an earlier release ban honest nodes
+- [F921](bugs/F921-block-has-an-old-digest.md): A flood of nonces could cost a starting node one more block
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
 - [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes

@@ -6,7 +6,7 @@ use cassowary_types::constants::{MAX_LIST_LENGTH, MAX_VALIDATOR_COUNT, MaxDeposi
 use cassowary_types::{Checkpoint, Epoch, Gwei, MAX_ALLOCATED_GWEI, PublicKey, Role, Root, Slot};
 use typenum::Unsigned;
 
-use crate::MAX_BUILDER_COUNT;
+use crate::{MAX_BUILDER_COUNT, MAX_PENDING_DEPOSIT_COUNT};
 
 /// A lookup or advance outside the range that a state covers.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +34,8 @@ pub enum BlockError {
     ProposerIndex { actual: u64, expected: u64 },
     #[error("proposer {0} is slashed")]
     SlashedProposer(u64),
+    #[error("parent_signature needs chain version 3, and a parent other than genesis")]
+    UnexpectedParentSignature,
     #[error("{0} is not a valid signature")]
     InvalidSignature(&'static str),
     #[error("invalid {field}: {cause}")]
@@ -125,6 +127,8 @@ pub enum LedgerError {
         subjects = MaxSubjects::USIZE
     )]
     BlockLimit,
+    #[error("the deposit queue would exceed its limit of {MAX_PENDING_DEPOSIT_COUNT} deposits")]
+    DepositQueueFull,
 }
 
 impl LedgerError {

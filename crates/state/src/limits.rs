@@ -16,6 +16,8 @@ pub const MAX_BUILDER_COUNT: usize = 4096;
 pub const MAX_CACHED_SIGNATURE_COUNT: usize = 16_384;
 /// Deposits that one epoch transition registers or refunds. Part of the chain's rules.
 pub const MAX_DEPOSITS_PER_EPOCH: usize = 256;
+/// The length that the deposit queue cannot exceed, which is 4 MiB and 64 epochs. Part of the rules of version 3.
+pub const MAX_PENDING_DEPOSIT_COUNT: usize = 64 * MAX_DEPOSITS_PER_EPOCH;
 /// Validators whose rewards one epoch transition withdraws. Part of the chain's rules.
 pub const MAX_SWEPT_VALIDATORS_PER_EPOCH: usize = 8192;
 /// Upper bound of the length of an encoded state manifest.

@@ -30,6 +30,9 @@ pub struct BeaconState {
     /// False if no slashed validator has weight, which saves a memory access for each vote.
     pub(crate) has_slashed_weight: bool,
     pub(crate) weight_history: WeightHistory,
+    /// The root and the signature of the last block for which this process has verified that. It is in no encoding and no root, and
+    /// changes only costs. Whoever verifies later must discard the state if that fails.
+    pub(crate) verified_signature: Option<(Root, Signature)>,
 }
 
 pub(crate) fn compute_summaries_root(summaries: &[PeriodSummary]) -> Root {
@@ -55,6 +58,7 @@ impl BeaconState {
             stake_index,
             has_slashed_weight,
             weight_history,
+            verified_signature: None,
         }
     }
 
@@ -129,6 +133,13 @@ impl BeaconState {
         } else {
             self.get_block_root_entry(self.fields.slot - 1)
         }
+    }
+
+    /// Returns the `parent_signature` for a block of the state's slot. A state that was decoded or replayed has none.
+    pub fn get_parent_signature(&self) -> Option<Signature> {
+        let (root, signature) = self.verified_signature?;
+        (self.get_rules().allows_parent_signature() && root == self.get_latest_block_root())
+            .then_some(signature)
     }
 
     pub fn get_latest_bid(&self) -> &ExecutionPayloadBid {

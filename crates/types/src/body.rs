@@ -1,4 +1,5 @@
-//! The body of a block. One without operations has the encodings and the root of chain version 1.
+//! The body of a block. One without `operations` and `parent_signature` has the encodings and the root of chain
+//! version 1.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use serde::{Deserialize, Serialize};
@@ -13,14 +14,15 @@ use crate::hash::hash_pair;
 use crate::merkle::merkleize;
 use crate::{
     Attestation, AttesterSlashing, OperationList, PayloadAttestation, ProposerSlashing, Root,
-    Signature, SignedExecutionPayloadBid, SyncAggregate,
+    Rules, Signature, SignedExecutionPayloadBid, SyncAggregate,
 };
 
 /// The SSZ length of the four fixed-size fields.
 const FIXED_FIELD_BYTES: usize = 504;
-/// The first SSZ offset of a body without `operations`, and of one with them.
+/// The first SSZ offset of a body whose last field is `payload_attestations`, `operations` or `parent_signature`.
 const SHORT_PREFIX_BYTES: usize = FIXED_FIELD_BYTES + 4 * BYTES_PER_LENGTH_OFFSET;
 const LONG_PREFIX_BYTES: usize = SHORT_PREFIX_BYTES + BYTES_PER_LENGTH_OFFSET;
+const FULL_PREFIX_BYTES: usize = LONG_PREFIX_BYTES + size_of::<Signature>();
 
 /// The four fixed-size fields are the left half of the Merkle tree, so one root for the right
 /// half completes a proof of any of them.
@@ -39,23 +41,38 @@ pub struct BeaconBlockBody {
     /// Empty in chain version 1. The field is in no encoding and no root if it is empty.
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     pub operations: OperationList,
-}
-
-/// Returns leaf 7 of a body's tree, in which `operations` nest beside the PTC votes.
-pub fn combine_last_leaf(payload_attestations_root: Root, operations: &OperationList) -> Root {
-    match operations.is_empty() {
-        true => payload_attestations_root,
-        false => hash_pair(payload_attestations_root, operations.tree_hash_root()),
-    }
+    /// The parent block's signature, which no other root covers. It is optional from chain version 3 on, and in no
+    /// encoding and no root if it is `None`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent_signature: Option<Signature>,
 }
 
 impl BeaconBlockBody {
+    /// Returns leaf 7 of the tree, in which `operations` and then `parent_signature` nest beside the PTC votes. The
+    /// shapes cannot collide: the right child of a list's root is its length, and that of a signature's is a hash.
+    pub fn combine_last_leaf(&self, payload_attestations_root: Root) -> Root {
+        let operations_root =
+            (!self.operations.is_empty()).then(|| self.operations.tree_hash_root());
+        let signature_root = self.parent_signature.as_ref().map(TreeHash::tree_hash_root);
+        operations_root.into_iter().chain(signature_root).fold(payload_attestations_root, hash_pair)
+    }
+
     pub fn compute_last_leaf(&self) -> Root {
-        combine_last_leaf(self.payload_attestations.tree_hash_root(), &self.operations)
+        self.combine_last_leaf(self.payload_attestations.tree_hash_root())
+    }
+
+    /// Returns whether the body has only fields of `rules`. An earlier release cannot decode the others.
+    pub fn has_encoding_of(&self, rules: &Rules) -> bool {
+        (self.operations.is_empty() || rules.has_ledger())
+            && (self.parent_signature.is_none() || rules.allows_parent_signature())
     }
 
     fn get_prefix_bytes(&self) -> usize {
-        if self.operations.is_empty() { SHORT_PREFIX_BYTES } else { LONG_PREFIX_BYTES }
+        match (self.parent_signature, self.operations.is_empty()) {
+            (Some(_), _) => FULL_PREFIX_BYTES,
+            (None, false) => LONG_PREFIX_BYTES,
+            (None, true) => SHORT_PREFIX_BYTES,
+        }
     }
 }
 
@@ -114,9 +131,10 @@ impl Encode for BeaconBlockBody {
         encoder.append(&self.attester_slashings);
         encoder.append(&self.attestations);
         encoder.append(&self.payload_attestations);
-        if !self.operations.is_empty() {
+        if self.get_prefix_bytes() > SHORT_PREFIX_BYTES {
             encoder.append(&self.operations);
         }
+        self.parent_signature.iter().for_each(|signature| encoder.append(signature));
         encoder.finalize();
     }
 }
@@ -128,7 +146,8 @@ impl Decode for BeaconBlockBody {
 
     fn from_ssz_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let first_offset = ssz::read_offset(bytes.get(FIXED_FIELD_BYTES..).unwrap_or_default())?;
-        let has_operations = first_offset == LONG_PREFIX_BYTES;
+        let has_parent_signature = first_offset == FULL_PREFIX_BYTES;
+        let has_operations = has_parent_signature || first_offset == LONG_PREFIX_BYTES;
         let mut builder = SszDecoderBuilder::new(bytes);
         builder.register_type::<SignedExecutionPayloadBid>()?;
         builder.register_type::<SyncAggregate>()?;
@@ -136,6 +155,9 @@ impl Decode for BeaconBlockBody {
         builder.register_type::<Root>()?;
         for _ in 0..if has_operations { 5 } else { 4 } {
             builder.register_anonymous_variable_length_item()?;
+        }
+        if has_parent_signature {
+            builder.register_type::<Signature>()?;
         }
         let mut decoder = builder.build()?;
         let body = Self {
@@ -148,8 +170,9 @@ impl Decode for BeaconBlockBody {
             attestations: decoder.decode_next()?,
             payload_attestations: decoder.decode_next()?,
             operations: if has_operations { decoder.decode_next()? } else { Default::default() },
+            parent_signature: has_parent_signature.then(|| decoder.decode_next()).transpose()?,
         };
-        if has_operations && body.operations.is_empty() {
+        if body.get_prefix_bytes() != first_offset {
             return Err(DecodeError::BytesInvalid("operations is present but empty".into()));
         }
         Ok(body)
@@ -193,6 +216,28 @@ mod tests {
     }
 
     #[test]
+    fn parent_signature_changes_the_encodings_and_the_root_of_any_body() {
+        let subjects = Subjects::new(Role::Validator, [3]).unwrap();
+        let mut roots = std::collections::HashSet::new();
+        for operations in [vec![], vec![create_operation(Action::Exit(subjects))]] {
+            for byte in [None, Some(0), Some(1)] {
+                let body = BeaconBlockBody {
+                    operations: operations.clone().try_into().unwrap(),
+                    parent_signature: byte.map(|byte| Signature([byte; 96].into())),
+                    ..Default::default()
+                };
+                let bytes = body.as_ssz_bytes();
+                assert_eq!(bytes.len(), body.ssz_bytes_len());
+                assert_eq!(BeaconBlockBody::from_ssz_bytes(&bytes).unwrap(), body);
+                let json = serde_json::to_value(&body).unwrap();
+                assert_eq!(json.get("parent_signature").is_some(), byte.is_some());
+                assert_eq!(serde_json::from_value::<BeaconBlockBody>(json).unwrap(), body);
+                assert!(roots.insert(body.tree_hash_root()));
+            }
+        }
+    }
+
+    #[test]
     fn largest_valid_block_fits_max_block_bytes() {
         let (data, signature, key) = Default::default();
         let vote = IndexedAttestation { attesting_indices: fill_list(0), data, signature };
@@ -226,6 +271,7 @@ mod tests {
                 signature,
             }),
             operations,
+            parent_signature: Some(signature),
             ..Default::default()
         };
         assert!(block.ssz_bytes_len() <= MAX_BLOCK_BYTES);

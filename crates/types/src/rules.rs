@@ -58,6 +58,16 @@ impl Rules {
     pub fn has_recorded_weights(&self) -> bool {
         self.version >= 3
     }
+
+    /// Returns whether a block may have a `parent_signature`.
+    pub fn allows_parent_signature(&self) -> bool {
+        self.version >= 3
+    }
+
+    /// Returns whether the deposit queue has a maximum length.
+    pub fn has_deposit_limit(&self) -> bool {
+        self.version >= 3
+    }
 }
 
 impl Default for Rules {

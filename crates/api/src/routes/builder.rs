@@ -138,14 +138,10 @@ fn check_bid(
         return Err(ApiError::BadRequest("bid signature is invalid".into()));
     }
     let (state, config) = (&snapshot.head_state, &server.config);
-    if may_be_outdated
-        && config
-            .schedule
-            .advance_rules(*state.get_rules(), get_epoch(bid.message.slot))
-            .has_ledger()
-    {
+    if may_be_outdated && format == Format::Ssz {
+        let rules = config.schedule.advance_rules(*state.get_rules(), get_epoch(bid.message.slot));
         let current_slot = config.get_slot_at(read_system_time());
-        server.terms_requests.require_recent_request(builder_index, current_slot)?;
+        server.terms_requests.check_builder(builder_index, &rules, current_slot)?;
     }
     // The head thread checks a bid on any other parent, and drops an insolvent one silently.
     if bid.message.parent_block_root == state.get_latest_block_root() {

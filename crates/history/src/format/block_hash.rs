@@ -7,7 +7,7 @@ use cassowary_types::hash::hash_pair;
 use cassowary_types::merkle::{get_zero_root, merkleize_batch, merkleize_containers, pack_u64};
 use cassowary_types::{
     BeaconBlockBody, BeaconBlockHeader, ExecutionPayloadBid, Root, SeatBits, Signature,
-    SignedBeaconBlock, SyncAggregate, TreeHash, combine_last_leaf,
+    SignedBeaconBlock, SyncAggregate, TreeHash,
 };
 use typenum::Unsigned;
 
@@ -26,9 +26,7 @@ impl BlockOutline {
     /// Returns the record of one block.
     pub fn from_block(block: &SignedBeaconBlock) -> Self {
         let body = &block.message.body;
-        let last_leaf =
-            combine_last_leaf(body.payload_attestations.tree_hash_root(), &body.operations);
-        let votes_root = hash_pair(body.attestations.tree_hash_root(), last_leaf);
+        let votes_root = hash_pair(body.attestations.tree_hash_root(), body.compute_last_leaf());
         let operations_root = hash_pair(hash_slashings(body), votes_root);
         build_outlines(std::slice::from_ref(block), &[operations_root]).swap_remove(0)
     }
@@ -149,7 +147,7 @@ pub(super) fn hash_operations(batch: &RowBatch) -> Vec<Root> {
         std::sync::LazyLock::new(|| hash_slashings(&BeaconBlockBody::default()));
     let mut last_leaves = hash_payload_attestations(batch);
     for (leaf, block) in last_leaves.iter_mut().zip(&batch.blocks) {
-        *leaf = combine_last_leaf(*leaf, &block.message.body.operations);
+        *leaf = block.message.body.combine_last_leaf(*leaf);
     }
     let votes = hash_pairs(&hash_attestations(batch), &last_leaves);
     merkleize_containers(batch.blocks.iter().zip(votes).map(|(block, votes_root)| {

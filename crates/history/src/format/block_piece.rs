@@ -1,7 +1,7 @@
 //! Consecutive blocks of a chunk, which verify alone against the chunk's records.
 //!
 //! A response has the count of its rows, and then the rows as the chunk has them. Only
-//! the first row differs, if it does not start a group: its votes are not coded relative to the row before.
+//! the first row differs, if it does not start a group: it is not coded relative to the row before.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::ops::Range;
@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::{Attestation, Root, SignedBeaconBlock, Slot};
+use cassowary_types::{Root, SignedBeaconBlock, Slot};
 
 use super::chunk::split_into_groups;
 use super::codec::{Input, write_varint};
+use super::proposer_signatures::ProposerSignatures;
 use super::records::StoredRecords;
 use super::row::RowBatch;
 use super::{
@@ -42,16 +43,16 @@ impl BlocksRequest {
     }
 }
 
-/// Appends `row` of `layout`. `previous_attestations` are those against which its votes are coded.
+/// Appends `row` of `layout`. It is coded relative to `previous_block`.
 fn write_row(
     output: &mut Vec<u8>,
     layout: &ChunkLayout,
     (row, previous_payload_hash): (usize, Root),
     block: &SignedBeaconBlock,
-    previous_attestations: &[Attestation],
+    previous_block: Option<&SignedBeaconBlock>,
 ) -> Result<(), VerifyError> {
     let context = layout.get_row_context(row, previous_payload_hash)?;
-    context.write_row(output, block, previous_attestations)
+    context.write_row(output, block, previous_block)
 }
 
 impl ChunkIndex {
@@ -81,7 +82,7 @@ impl ChunkIndex {
             let previous_row = get_checked(bytes, get_offset(rows.start.saturating_sub(1))..)?;
             let position = (rows.start, Input(previous_row).read_root()?);
             let blocks = self.decode_blocks(layout, rows.start..copied_row, bytes)?;
-            write_row(&mut first_row_bytes, layout, position, get_checked(&blocks, 0)?, &[])?;
+            write_row(&mut first_row_bytes, layout, position, get_checked(&blocks, 0)?, None)?;
         }
         let max_offset = (get_offset(copied_row).saturating_add(max_bytes))
             .saturating_sub(first_row_bytes.len().saturating_add(MAX_COUNT_BYTES));
@@ -182,8 +183,7 @@ impl BlockCommitments {
                 let parent =
                     row_pieces.get(row.checked_sub(1)?)?.decode_block(row.checked_sub(1)?)?;
                 let position = (row, *previous_payload_hashes.get(row)?);
-                let attestations = &parent.message.body.attestations;
-                write_row(&mut body, layout, position, &piece.decode_block(row)?, attestations)
+                write_row(&mut body, layout, position, &piece.decode_block(row)?, Some(&parent))
                     .ok()?;
             }
             offsets.push(body.len() as u32);
@@ -251,11 +251,13 @@ impl HistoryAnchor {
         require(row_count > 0 || requested_rows.is_empty(), "the response has no block")?;
         let rows = requested_rows.start..requested_rows.start.saturating_add(row_count);
         let bytes = response.slice_ref(input.0);
-        let mut offsets = vec![0];
+        let (mut offsets, mut signatures) = (vec![0], ProposerSignatures::default());
         commitments.read_rows(rows.clone(), &bytes, |rows, batch, end_offsets| {
             offsets.extend_from_slice(end_offsets);
-            self.verify_proposer_signatures(&batch.blocks, layout.hash_group(&rows, batch)?.1)
+            signatures.add_blocks(&batch.blocks, layout.hash_group(&rows, batch)?.1);
+            Ok(())
         })?;
+        signatures.verify(self)?;
         let end_slot = layout.slots.get(rows.end).map_or(slots.end, |slot| slots.end.min(*slot));
         let (commitments, slots) = (commitments.clone(), slots.start..end_slot);
         Ok(VerifiedBlocks { commitments, slots, rows, bytes, offsets })

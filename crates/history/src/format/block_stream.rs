@@ -87,11 +87,10 @@ impl ChunkEncoder {
         }
         let parent = self.last_block.as_ref().map(|parent| &parent.message);
         let payload_hash = parent.map_or(Root::ZERO, |parent| parent.get_bid().payload_hash);
-        let previous_attestations = parent
-            .filter(|_| !row.is_multiple_of(ROWS_PER_GROUP))
-            .map_or(&[][..], |parent| &parent.body.attestations);
+        let previous_block =
+            self.last_block.as_deref().filter(|_| !row.is_multiple_of(ROWS_PER_GROUP));
         let context = self.layout.get_row_context(row, payload_hash)?;
-        context.write_row(&mut self.rows, &block, previous_attestations)?;
+        context.write_row(&mut self.rows, &block, previous_block)?;
         self.last_block = Some(block);
         Ok(())
     }

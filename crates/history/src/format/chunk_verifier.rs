@@ -4,11 +4,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cassowary_types::merkle::{fold_branch, merkleize_containers};
-use cassowary_types::{Domain, Root, Signature, SignatureSet, SignedBeaconBlock, TreeHash};
+use cassowary_types::merkle::fold_branch;
+use cassowary_types::{Root, SignedBeaconBlock, TreeHash};
 
 use super::block_hash::{build_outlines, hash_headers, hash_operations};
 use super::codec::Input;
+use super::proposer_signatures::ProposerSignatures;
 use super::records::RecordRows;
 use super::row::RowBatch;
 use super::{
@@ -44,15 +45,15 @@ impl ChunkLayout {
 impl VerifiedChunk {
     /// Checks the `body` of a chunk whose signatures have been verified before.
     pub fn restore(request: ChunkRequest, body: Bytes) -> Result<Self, VerifyError> {
-        Self::build(request, body, |_, _| Ok(()), |_, _| Ok(()))
+        Self::build(request, body, |_, _| Ok(()), |_| Ok(()))
     }
 
-    /// `check_layout` also receives the root of the block roots, and `check_blocks` each block's root.
+    /// `check_layout` also receives the root of the block roots.
     fn build(
         request: ChunkRequest,
         body: Bytes,
         check_layout: impl FnOnce(&ChunkLayout, Root) -> Result<(), VerifyError>,
-        check_blocks: impl Fn(&[SignedBeaconBlock], &[Root]) -> Result<(), VerifyError>,
+        check_signatures: impl FnOnce(ProposerSignatures) -> Result<(), VerifyError>,
     ) -> Result<Self, VerifyError> {
         let mut input = Input(&body);
         let layout = ChunkLayout::read(request, &mut input)?;
@@ -63,7 +64,8 @@ impl VerifiedChunk {
 
         let get_offset = |remaining_length| body.len().saturating_sub(remaining_length) as u32;
         let mut offsets = vec![get_offset(input.0.len())];
-        let mut record_rows = RecordRows::default();
+        let (mut record_rows, mut signatures) =
+            (RecordRows::default(), ProposerSignatures::default());
         let (mut payload_hash, mut batch) = (Root::ZERO, RowBatch::default());
         for rows in layout.iter_groups() {
             let add_offset = |remaining_length| offsets.push(get_offset(remaining_length));
@@ -75,12 +77,13 @@ impl VerifiedChunk {
                 add_offset,
             )?;
             let (outlines, roots) = layout.hash_group(&rows, &batch)?;
-            check_blocks(&batch.blocks, roots)?;
+            signatures.add_blocks(&batch.blocks, roots);
             for (outline, range) in outlines.iter().zip(&batch.sync_bits_ranges) {
                 record_rows.write_row(outline, get_checked(&batch.sync_bits, range.clone())?);
             }
         }
         require(input.0.is_empty(), "the response has trailing bytes")?;
+        check_signatures(signatures)?;
         let row_table =
             RowTable { offsets, operations_roots: record_rows.operations_roots.clone() };
         let records = VerifiedRecords::new(&layout, root, &checkpoint_field_roots, record_rows)?;
@@ -121,7 +124,7 @@ impl HistoryAnchor {
             request,
             response.slice(..body.len()),
             |layout, root| self.verify_slot_roots(layout, root, branch.as_ref()),
-            |blocks, roots| self.verify_proposer_signatures(blocks, roots),
+            |signatures| signatures.verify(self),
         )?;
         chunk.records.branch = branch;
         Ok(chunk)
@@ -130,7 +133,9 @@ impl HistoryAnchor {
     /// Checks that `block` is the one with the proven `root`, and has its proposer's signature.
     pub fn verify_block(&self, root: Root, block: &SignedBeaconBlock) -> Result<(), VerifyError> {
         require(block.message.tree_hash_root() == root, "a block does not hash to its root")?;
-        self.verify_proposer_signatures(std::slice::from_ref(block), &[root])
+        let mut signatures = ProposerSignatures::default();
+        signatures.add_blocks(std::slice::from_ref(block), &[root]);
+        signatures.verify(self)
     }
 
     /// Checks the `body` of a chunk of this node's own blocks. The store proves its roots.
@@ -139,9 +144,7 @@ impl HistoryAnchor {
         request: ChunkRequest,
         body: Bytes,
     ) -> Result<VerifiedChunk, VerifyError> {
-        let check_blocks =
-            |blocks: &[_], roots: &[_]| self.verify_proposer_signatures(blocks, roots);
-        VerifiedChunk::build(request, body, |_, _| Ok(()), check_blocks)
+        VerifiedChunk::build(request, body, |_, _| Ok(()), |signatures| signatures.verify(self))
     }
 
     /// Returns whether this anchor proves the slots of `request` with what its response contains.
@@ -178,32 +181,5 @@ impl HistoryAnchor {
                 .all(|(slot, root)| data.get_recent_root(slot) == Some(root)),
         };
         require(is_proven, "the block roots are not those of the anchor's chain")
-    }
-
-    pub(super) fn verify_proposer_signatures(
-        &self,
-        blocks: &[SignedBeaconBlock],
-        roots: &[Root],
-    ) -> Result<(), VerifyError> {
-        let config = self.get_config();
-        // An upgrade starts a period, so all blocks of a chunk have one domain.
-        let slot = blocks.first().map_or(0, |block| block.message.slot);
-        let domain = config.get_domain(Domain::for_block(slot));
-        let messages = merkleize_containers(roots.iter().map(|root| [*root, domain]));
-        let mut sets = Vec::with_capacity(blocks.len());
-        for (block, message) in blocks.iter().zip(messages) {
-            if block.message.slot == 0 {
-                require(
-                    block.signature == Signature::default(),
-                    "the genesis signature is not zero",
-                )?;
-                continue;
-            }
-            let key = self.get_registry().get_validator_key(block.message.proposer_index);
-            // The block is proven, so only the registry can be at fault.
-            let key = *key.ok_or(VerifyError::StaleRequest)?;
-            sets.push(SignatureSet { key, message, signature: block.signature });
-        }
-        require(config.signature_scheme.verify_batch(&sets), "a proposer signature is invalid")
     }
 }

@@ -16,6 +16,7 @@ mod contents;
 mod limits;
 mod payload;
 mod period;
+mod proposer_signatures;
 mod record_row;
 mod records;
 mod row;

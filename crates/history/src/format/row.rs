@@ -3,8 +3,8 @@
 //! A row omits what the chunk's layout implies, refers to the roots of earlier blocks by distance,
 //! and Rice-codes bitfields. It starts with its payload hash, which the next row may imply.
 //!
-//! One format serves all chain versions. What version 2 adds is announced by values of two counts that version 1
-//! does not use, so a row without it has the same bytes in both.
+//! One format serves all chain versions. What later versions add is announced by values of two counts that version 1
+//! does not use, so a row without it has the same bytes in all.
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects, clippy::indexing_slicing))]
 
 use std::ops::Range;
@@ -26,6 +26,11 @@ use super::{VerifyError, get_checked, require};
 
 /// Added to the count of attester slashings in a row with ledger operations.
 const OPERATIONS_FLAG: usize = MaxAttesterSlashings::USIZE + 1;
+/// Added to that count in a row whose `parent_signature` follows it.
+const LITERAL_SIGNATURE_FLAG: usize = 2 * OPERATIONS_FLAG;
+/// Added to that count instead, if `parent_signature` is the signature of the previous row of the group.
+const IMPLIED_SIGNATURE_FLAG: usize = 4 * OPERATIONS_FLAG;
+const _: () = assert!(OPERATIONS_FLAG.is_power_of_two());
 /// Added to the count of a slashing's indices for each further `MAX_VALIDATOR_COUNT` that they span.
 const SPAN_FACTOR: usize = MaxCommitteeSize::USIZE + 1;
 
@@ -151,12 +156,12 @@ impl RowContext<'_> {
         self.earlier_roots.last().copied().unwrap_or_default()
     }
 
-    /// `previous_attestations` are those of the previous row, if it is in the same group.
+    /// `previous_block` is that of the previous row, if it is in the same group.
     pub fn write_row(
         &self,
         output: &mut Vec<u8>,
         signed_block: &SignedBeaconBlock,
-        previous_attestations: &[Attestation],
+        previous_block: Option<&SignedBeaconBlock>,
     ) -> Result<(), VerifyError> {
         let (block, body) = (&signed_block.message, &signed_block.message.body);
         let bid = block.get_bid();
@@ -180,9 +185,20 @@ impl RowContext<'_> {
 
         write_varint(output, body.proposer_slashings.len() as u64);
         body.proposer_slashings.ssz_append(output);
-        let flag = if body.operations.is_empty() { 0 } else { OPERATIONS_FLAG };
-        write_varint(output, body.attester_slashings.len().saturating_add(flag) as u64);
-        if flag != 0 {
+        let operations_flag = if body.operations.is_empty() { 0 } else { OPERATIONS_FLAG };
+        let previous_signature = previous_block.map(|block| block.signature);
+        let literal_signature = body.parent_signature.filter(|it| Some(*it) != previous_signature);
+        let signature_flag = match (literal_signature, body.parent_signature) {
+            (Some(_), _) => LITERAL_SIGNATURE_FLAG,
+            (None, Some(_)) => IMPLIED_SIGNATURE_FLAG,
+            (None, None) => 0,
+        };
+        write_varint(
+            output,
+            (body.attester_slashings.len() | operations_flag | signature_flag) as u64,
+        );
+        literal_signature.iter().for_each(|signature| signature.ssz_append(output));
+        if operations_flag != 0 {
             write_varint(output, body.operations.ssz_bytes_len() as u64);
             body.operations.ssz_append(output);
         }
@@ -199,8 +215,7 @@ impl RowContext<'_> {
             let get_voters = |votes: &Attestation| {
                 (votes.data.slot, votes.first_position, votes.aggregation_bits.len())
             };
-            match previous_attestations
-                .iter()
+            match (previous_block.iter().flat_map(|block| &block.message.body.attestations))
                 .find(|votes| get_voters(votes) == get_voters(attestation))
             {
                 Some(votes) => write_relative_bitfield(
@@ -262,8 +277,20 @@ impl RowContext<'_> {
         let slashings =
             (0..input.read_count(MaxProposerSlashings::USIZE)?).map(|_| input.read_ssz());
         body.proposer_slashings = build_list(slashings.collect::<Result<_, _>>()?)?;
-        let flagged_count = input.read_count(const { 2 * OPERATIONS_FLAG - 1 })?;
-        if flagged_count >= OPERATIONS_FLAG {
+        let flagged_count =
+            input.read_count(const { IMPLIED_SIGNATURE_FLAG + LITERAL_SIGNATURE_FLAG - 1 })?;
+        let previous_signature = batch.blocks.last().map(|block| block.signature);
+        if flagged_count & IMPLIED_SIGNATURE_FLAG != 0 {
+            require(previous_signature.is_some(), "the first row implies its parent_signature")?;
+            body.parent_signature = previous_signature;
+        } else if flagged_count & LITERAL_SIGNATURE_FLAG != 0 {
+            body.parent_signature = Some(input.read_signature()?);
+            require(
+                body.parent_signature != previous_signature,
+                "an implied parent_signature is written as a literal",
+            )?;
+        }
+        if flagged_count & OPERATIONS_FLAG != 0 {
             let length = input.read_count(MAX_BLOCK_BYTES)?;
             body.operations = Decode::from_ssz_bytes(input.read_bytes(length)?)?;
             require(!body.operations.is_empty(), "a row announces operations and has none")?;

@@ -112,10 +112,12 @@ fn build_contents(block_count: u64, get_bit_count: impl Fn(u64, u64) -> usize) -
         if slot % 16 != 9 {
             body.operations = build_operations();
         }
+        // It is a literal, the previous row's signature or absent.
+        let create_signature = |slot: u64| Signature([slot as u8; 96].into());
+        body.parent_signature = (slot % 16 != 10).then(|| create_signature(slot - slot % 2));
         parent_root = block.tree_hash_root();
-        contents
-            .blocks
-            .push(Arc::new(SignedBeaconBlock { message: block, signature: Signature::default() }));
+        let signature = create_signature(slot);
+        contents.blocks.push(Arc::new(SignedBeaconBlock { message: block, signature }));
     }
     contents.checkpoint_field_roots =
         vec![FieldRoots::default(); block_count.div_ceil(32) as usize];

@@ -128,12 +128,14 @@ impl Chain {
     }
 
     /// Returns whether `block` is new, due, and signed by the proposer that the cached state of its
-    /// parent names.
+    /// parent names. A peer of an earlier release bans the sender of a block that it cannot decode, so that fails too.
     pub fn has_expected_proposer(&mut self, block: &SignedBeaconBlock, current_slot: Slot) -> bool {
         let (parent_root, slot) = (block.message.parent_root, block.message.slot);
         // The hash and the signature come last, since the import of any other block repeats them.
         if !self.states.cache.get(parent_root, slot).is_some_and(|state| {
+            let rules = self.config.schedule.advance_rules(*state.get_rules(), get_epoch(slot));
             state.get_proposer_index(slot).map(u64::from) == Ok(block.message.proposer_index)
+                && block.message.body.has_encoding_of(&rules)
         }) {
             return false;
         }

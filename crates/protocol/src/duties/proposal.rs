@@ -92,6 +92,7 @@ pub fn build_block(
         signed_execution_payload_bid: inputs.own_bid,
         randao_reveal: inputs.randao_reveal,
         graffiti: encode_graffiti(pools.presence.own_digest, promised_slots.contains(&slot)),
+        parent_signature: state.get_parent_signature(),
         ..Default::default()
     };
     body.sync_aggregate.sync_committee_signature = config.signature_scheme.get_empty_signature();

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use cassowary_state::GenesisOptions;
 use cassowary_storage::Disk;
 use cassowary_types::{
-    NetworkConfig, PayloadHeader, ProposerSlashing, RulesProof, Schedule, SignedRules,
-    TrustExpired, Upgrade, get_start_slot,
+    Action, Domain, NetworkConfig, PayloadHeader, ProposerSlashing, Role, RulesProof, Schedule,
+    SignedBeaconBlock, SignedRules, Subjects, TreeHash, TrustExpired, Upgrade, get_start_slot,
 };
 
 use super::*;
@@ -313,6 +313,30 @@ fn replayed_header_of_a_withdrawn_upgrade_does_not_stop_finality() {
     run_nodes(nodes, UPGRADE_SLOT + 2..UPGRADE_SLOT + 162, true);
     let finalized = nodes[0].get_snapshot().unwrap().finalized.checkpoint;
     assert!(get_start_slot(finalized.epoch) > UPGRADE_SLOT);
+}
+
+#[test]
+fn block_that_an_earlier_release_cannot_decode_is_not_forwarded_before_the_upgrade() {
+    let (builder, slot) = (COMMON.0.clone(), UPGRADE_SLOT - 1);
+    let mut chain =
+        Chain::open(builder.get_config().clone(), create_store(Arc::default(), &builder)).unwrap();
+    let (last, earlier) = COMMON.1.split_last().unwrap();
+    import_blocks(&mut chain, earlier);
+    let exit = Action::Exit(Subjects::new(Role::Validator, [1]).unwrap());
+    let mut messages = [(); 2].map(|()| last.block.message.clone());
+    messages[0].body.operations.push(builder.sign_as_subjects(exit)).unwrap();
+    messages[1].body.parent_signature = Some(earlier[earlier.len() - 1].block.signature);
+    for message in messages {
+        let proposer = message.proposer_index as u32;
+        let signature = builder.sign([proposer], Domain::for_block(slot), message.tree_hash_root());
+        assert!(!chain.has_expected_proposer(&SignedBeaconBlock { message, signature }, slot));
+    }
+    assert!(chain.has_expected_proposer(&last.block, slot));
+    import_blocks(&mut chain, [last]);
+    let first = build_blocks(&mut builder.clone(), [UPGRADE_SLOT].into_iter()).remove(0).block;
+    assert!(first.message.body.parent_signature.is_some());
+    chain.get_state(last.root, UPGRADE_SLOT).unwrap();
+    assert!(chain.has_expected_proposer(&first, UPGRADE_SLOT));
 }
 
 #[test]

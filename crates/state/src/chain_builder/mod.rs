@@ -247,6 +247,7 @@ impl ChainBuilder {
                 options,
                 &mut random,
             )),
+            parent_signature: state.get_parent_signature().or_else(|| self.sign_parent(&state)),
         };
         let mut message = BeaconBlock {
             slot,
@@ -257,6 +258,7 @@ impl ChainBuilder {
         };
         let applied = complete_block(&mut state, &mut message, &self.config)?;
         let signature = self.sign([proposer], Domain::for_block(slot), applied.root);
+        state.verified_signature = (!self.uses_placeholders).then_some((applied.root, signature));
 
         let envelope =
             ExecutionPayloadEnvelope { payload, builder_index, beacon_block_root: applied.root };
@@ -293,6 +295,14 @@ impl ChainBuilder {
         }
         *self = Self { uses_placeholders: false, ..builder };
         Ok(built)
+    }
+
+    /// Returns the signature of the head, if a block at the slot of `state` may include it.
+    fn sign_parent(&self, state: &BeaconState) -> Option<Signature> {
+        let BeaconBlockHeader { slot, proposer_index, .. } = state.fields.latest_block_header;
+        let signers = [proposer_index as ValidatorIndex];
+        (state.get_rules().allows_parent_signature() && slot > 0)
+            .then(|| self.sign(signers, Domain::for_block(slot), self.head_root))
     }
 
     fn advance_to_block_slot(&self, slot: Option<Slot>) -> Result<BeaconState, BlockError> {

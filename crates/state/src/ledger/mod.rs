@@ -301,6 +301,24 @@ impl Ledger {
         self.columns.deposits.iter().skip(self.fields.counters.processed_deposit_count as usize)
     }
 
+    /// Yields the keys of the pending deposits of `role` that `owner` has made.
+    pub fn iter_pending_keys(
+        &self,
+        role: Role,
+        owner: &PublicKey,
+    ) -> impl Iterator<Item = PublicKey> {
+        let owner_index = self.account_keys.find(owner);
+        let rows = self.iter_deposit_rows();
+        rows.filter(move |row| {
+            (Some(row.owner_index as usize), row.get_role()) == (owner_index, role)
+        })
+        .map(|row| PublicKey(row.key.into()))
+    }
+
+    pub fn count_deposit_rows(&self) -> usize {
+        self.columns.deposits.len() - self.fields.counters.processed_deposit_count as usize
+    }
+
     /// Returns the finalized epoch from which the stake of an exit or a slashing in `epoch` is free.
     pub fn get_release_epoch(&self, epoch: Epoch) -> Epoch {
         let start_epoch = epoch.max(self.fields.rules.ledger_epoch);

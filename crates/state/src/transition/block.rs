@@ -51,6 +51,7 @@ pub fn apply_block(
         _ => process_and_check_root(state, header, block, verifier)?,
     };
     *state = post_state;
+    state.verified_signature = verify_signatures.then_some((applied.root, block.signature));
     Ok(applied)
 }
 
@@ -143,6 +144,7 @@ impl BeaconState {
     ) -> Result<PayloadStatus, BlockError> {
         let Verifier { config, check } = verifier;
         self.check_header(header)?;
+        self.check_parent_signature(header, body.parent_signature, verifier)?;
         self.process_randao(&body.randao_reveal, verifier)?;
 
         let in_field = |field| move |cause| BlockError::Operation { field, cause };
@@ -192,6 +194,26 @@ impl BeaconState {
             return Err(BlockError::SlashedProposer(expected));
         }
         Ok(())
+    }
+
+    /// History takes a finalized child's `parent_signature` as proof that the signature is valid, so no vote covers it.
+    fn check_parent_signature(
+        &self,
+        header: &BeaconBlockHeader,
+        signature: Option<Signature>,
+        verifier: Verifier,
+    ) -> Result<(), BlockError> {
+        let Some(signature) = signature else { return Ok(()) };
+        let BeaconBlockHeader { slot, proposer_index, .. } = self.fields.latest_block_header;
+        if !self.get_rules().allows_parent_signature() || slot == 0 {
+            return Err(BlockError::UnexpectedParentSignature);
+        }
+        if self.verified_signature == Some((header.parent_root, signature)) {
+            return Ok(());
+        }
+        let key = self.registry.get_validator_key(proposer_index);
+        (verifier.verify(key, Domain::for_block(slot), || header.parent_root, &signature))
+            .map_err(|_| BlockError::InvalidSignature("parent_signature"))
     }
 
     fn process_randao(&mut self, reveal: &Signature, verifier: Verifier) -> Result<(), BlockError> {

@@ -9,7 +9,9 @@ use super::proofs::{PossessionClaim, verify_possession_claims};
 use crate::column::Column;
 use crate::fields::GWEI_PER_INCREMENT;
 use crate::ledger::{DepositRow, NO_OWNER};
-use crate::{BeaconState, MAX_DEPOSITS_PER_EPOCH, MAX_LIST_LENGTH};
+use crate::{
+    BeaconState, LedgerError, MAX_DEPOSITS_PER_EPOCH, MAX_LIST_LENGTH, MAX_PENDING_DEPOSIT_COUNT,
+};
 
 #[derive(Clone, Copy)]
 pub(super) enum ProofCheck {
@@ -36,6 +38,13 @@ impl BeaconState {
         };
         let claims = Vec::from_iter(rows.iter().map(create_claim));
         verify_possession_claims(&claims, &self.registry, config.signature_scheme)
+    }
+
+    pub(super) fn check_deposit_capacity(&self, action: &Action) -> Result<(), LedgerError> {
+        let new_count = action.get_deposits().1.len();
+        let count = self.ledger.as_ref().map_or(0, |ledger| ledger.count_deposit_rows());
+        let is_full = new_count > 0 && count + new_count > MAX_PENDING_DEPOSIT_COUNT;
+        if is_full { Err(LedgerError::DepositQueueFull) } else { Ok(()) }
     }
 
     pub(super) fn queue_deposit(&mut self, role: Role, deposit: &Deposit, owner_index: usize) {

@@ -1,5 +1,7 @@
 //! The operations of version 2: their checks, their effects and their selection for a block.
 
+use std::collections::HashSet;
+
 use cassowary_types::constants::{MaxDeposits, MaxOperations, MaxSubjects};
 use cassowary_types::*;
 use typenum::Unsigned;
@@ -8,7 +10,7 @@ use super::proofs::{PossessionClaim, verify_possession_claims};
 use super::verifier::{SignatureCheck, Verifier};
 use crate::fields::*;
 use crate::ledger::{AccountRow, Ledger};
-use crate::{BeaconState, BlockError, LedgerError, MAX_LIST_LENGTH, PendingDeposit};
+use crate::{BeaconState, BlockError, LedgerError, MAX_LIST_LENGTH};
 
 fn require(condition: bool, error: LedgerError) -> Result<(), LedgerError> {
     if condition { Ok(()) } else { Err(error) }
@@ -83,12 +85,10 @@ pub fn admit_operation(
     state.verify_operation_signature(operation, verifier)?;
     // After the signature, since it reads the whole queue. Another owner's deposit can have an invalid proof.
     if !deposits.is_empty() {
-        let is_repeated = |pending: &PendingDeposit| {
-            (pending.role, pending.owner) == (role, message.sender)
-                && deposits.iter().any(|deposit| deposit.key == pending.key)
-        };
-        if let Some(pending) = state.iter_pending_deposits().find(is_repeated) {
-            return Err(LedgerError::RepeatedKey(pending.key));
+        let keys = HashSet::<_>::from_iter(deposits.iter().map(|deposit| deposit.key));
+        let mut pending_keys = state.get_ledger().iter_pending_keys(role, &message.sender);
+        if let Some(key) = pending_keys.find(|key| keys.contains(key)) {
+            return Err(LedgerError::RepeatedKey(key));
         }
     }
     let claims = PossessionClaim::from_operation(message, config);
@@ -124,7 +124,11 @@ pub fn select_operations<'a>(
     let verifier = Verifier { config, check: SignatureCheck::Immediate };
     let (mut state, mut usage) = (state.clone(), BlockUsage::default());
     let selected = (candidates.into_iter())
-        .filter(|operation| state.process_operation(operation, &mut usage, verifier).is_ok())
+        .filter(|operation| {
+            // An honest proposer keeps to the queue's limit also where that is no rule.
+            state.check_deposit_capacity(&operation.message.action).is_ok()
+                && state.process_operation(operation, &mut usage, verifier).is_ok()
+        })
         .take(MaxOperations::USIZE);
     OperationList::new(selected.cloned().collect()).expect("take enforces the limit")
 }
@@ -258,6 +262,10 @@ impl BeaconState {
         let operation = &signed_operation.message;
         let new_usage = usage.add_action(&operation.action)?;
         let debit = self.validate_operation(operation)?;
+        // Like the block's limits, this keeps an operation waiting in the pools and does not drop it.
+        if self.get_rules().has_deposit_limit() {
+            self.check_deposit_capacity(&operation.action)?;
+        }
         if let Some(Debit { account_index, .. }) = debit {
             let (nonce, accounts) = (operation.nonce, &self.get_ledger().columns.accounts);
             let expected = accounts.get(account_index).nonce;

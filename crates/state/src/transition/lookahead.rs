@@ -180,6 +180,7 @@ impl Lookahead {
             .collect::<Result<_, BlockError>>()?;
         let mut signatures: DeferredSignatures = signatures.into_inner();
         signatures.add_proposer_signature(header, block.signature, config);
+        state.verified_signature = Some((header.tree_hash_root(), block.signature));
         batch.take_uncoverable_signatures(&mut signatures);
         Ok(IncludedVotes { signatures, attestations })
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cassowary_types::{BeaconBlockHeader, NetworkConfig, SignedBeaconBlock, get_epoch};
+use cassowary_types::{BeaconBlockHeader, NetworkConfig, SignedBeaconBlock, TreeHash, get_epoch};
 use rayon::prelude::*;
 
 use super::block::{apply_deferring_signatures, process_and_check_root};
@@ -111,6 +111,8 @@ fn apply_blocks<'a>(
             enter_epoch(&mut state, &header, config, scope).ok()?;
         }
         state = apply_block(&state, header, block)?;
+        // Each caller has verified it, or drops this block and all later ones if it is invalid.
+        state.verified_signature = Some((header.tree_hash_root(), block.signature));
         Some(VerifiedBlock { block: block.clone(), header, post_state: state.clone() })
     }))
 }
@@ -132,7 +134,7 @@ fn enter_epoch(
 
 #[cfg(test)]
 mod tests {
-    use cassowary_types::{BeaconBlockBody, Domain, SignatureScheme, TreeHash};
+    use cassowary_types::{BeaconBlockBody, Domain, SignatureScheme};
 
     use super::*;
     use crate::{ChainBuilder, GenesisOptions, apply_block, complete_block};

@@ -112,7 +112,11 @@ impl GeneratorOptions {
             0 => String::new(),
             slot => format!("-blocks{slot}"),
         };
-        let ledger = self.ledger.format_cache_key();
+        // The upgrades of a history are to the latest chain version.
+        let ledger = match self.ledger.format_cache_key() {
+            key if key.is_empty() => key,
+            key => format!("{key}-chain{}", cassowary_types::LATEST_CHAIN_VERSION),
+        };
         let retention = payload_retention.map_or("all".into(), |slots| slots.to_string());
         format!(
             "history-{validator_count}x{slot_count}-{signature_scheme}-seed{seed}{gap}{blocks}{ledger}\

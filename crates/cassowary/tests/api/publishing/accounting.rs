@@ -120,11 +120,16 @@ async fn packed_input_survives_a_restart_and_the_light_client_restores_it() {
 
 /// Starts a network at chain version 2, whose genesis is `age_seconds` old.
 async fn start_paid_network(age_seconds: u64) -> TestNetwork {
+    start_network_of_version(cassowary_types::LATEST_CHAIN_VERSION, age_seconds).await
+}
+
+async fn start_network_of_version(ledger_version: u64, age_seconds: u64) -> TestNetwork {
     TestNetwork::with_chain(ChainBuilder::with_options(&GenesisOptions {
         seed: SEED,
         genesis_time: read_system_time().as_secs() - age_seconds,
         slot_duration_ms: SLOT_MS,
         parameters: Some(Default::default()),
+        ledger_version,
         ..GenesisOptions::default()
     }))
     .await
@@ -174,10 +179,14 @@ async fn balance_is_spent_once_and_then_the_publisher_says_that_it_is_insolvent(
 }
 
 #[tokio::test]
-async fn paid_bid_is_refused_if_its_requests_are_those_of_release_0_5_3() {
-    for (mut network, is_paid) in
-        [(TestNetwork::start(SLOT_MS).await, false), (start_paid_network(1).await, true)]
-    {
+async fn paid_bid_is_refused_if_its_requests_are_those_of_a_release_that_cannot_decode_the_blocks()
+{
+    // A builder of 0.5.3 sends the first request. One of 0.6.0 has also asked for its terms.
+    for (mut network, expected_refusals) in [
+        (TestNetwork::start(SLOT_MS).await, [false, false]),
+        (start_network_of_version(2, 1).await, [true, false]),
+        (start_network_of_version(3, 1).await, [true, true]),
+    ] {
         let key = BuilderKey::load(&network.get_path("key.json"), &network.node.config).unwrap();
         let signer = PayloadSigner { config: network.node.config.clone(), key };
         let public_key = signer.config.signature_scheme.derive_public_key(&signer.key.secret_key);
@@ -188,7 +197,7 @@ async fn paid_bid_is_refused_if_its_requests_are_those_of_release_0_5_3() {
         let bid = signer.sign_bid(2, parent, BUILDER_INDEX, 1, "a".into()).unwrap();
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let url = format!("{}/eth/v1/beacon/execution_payload_bids", network.get_url());
-        for is_refused in [is_paid, false] {
+        for is_refused in expected_refusals {
             let request = client.post(&url).header("Content-Type", "application/octet-stream");
             let response = tokio::spawn(request.body(bid.as_ssz_bytes()).send());
             network.serve_until_found(|_| response.is_finished().then_some(())).await;

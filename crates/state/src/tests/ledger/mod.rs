@@ -5,6 +5,7 @@ mod churn;
 mod codec;
 mod majority;
 mod operations;
+mod parent_signature;
 mod partitions;
 mod payments;
 mod random;

@@ -128,6 +128,39 @@ fn deposit_that_is_not_finalized_gets_no_index() {
 }
 
 #[test]
+fn deposit_waits_unpaid_while_the_queue_is_full_which_version_3_enforces() {
+    for ledger_version in [2, 3] {
+        let builder =
+            ChainBuilder::with_options(&GenesisOptions { ledger_version, ..create_options(64) });
+        let [fitting, excess] = [2, 3].map(|it| builder.build_deposits(1, it, 32));
+        let mut builder = edit_state(&builder, |state| {
+            let row = crate::ledger::DepositRow { is_builder: 1, ..bytemuck::Zeroable::zeroed() };
+            let deposits = &mut state.get_ledger_mut().columns.deposits;
+            (2..MAX_PENDING_DEPOSIT_COUNT).for_each(|_| deposits.push(row));
+        });
+        let [fitting, excess] = [fitting, excess].map(|it| builder.sign_operation(1, it));
+        let select_operation = |builder: &ChainBuilder, operation: &SignedOperation| {
+            admit_operation(builder.get_state(), operation, builder.get_config()).unwrap();
+            select_operations(builder.get_state(), [operation], builder.get_config())
+                .first()
+                .cloned()
+        };
+        assert!(select_operation(&builder, &fitting).is_some());
+        assert!(select_operation(&builder, &excess).is_none());
+        let options = BlockOptions { operations: vec![excess.clone()], ..Default::default() };
+        let full = BlockError::Ledger { position: 0, cause: LedgerError::DepositQueueFull };
+        assert_eq!(
+            builder.clone().build_block(&options).err(),
+            (ledger_version == 3).then_some(full)
+        );
+
+        build_epochs(&mut builder, 1);
+        assert!(select_operation(&builder, &excess).is_some());
+        build_block(&mut builder, options);
+    }
+}
+
+#[test]
 fn each_invalid_operation_names_its_cause_and_invalidates_a_block() {
     let mut builder = create_builder(64);
     let deposit = builder.build_deposits(1, 1, 32);

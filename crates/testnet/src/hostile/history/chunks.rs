@@ -125,8 +125,10 @@ impl ChunkForger {
         let parent = earlier_blocks.last().map(|block| block.message.compute_header());
         let mut root = parent.or(chunk.preceding_header).unwrap_or_default().tree_hash_root();
         let seat_keys = self.get_seat_keys(request.get_period(), keys);
+        let mut signature = earlier_blocks.last().map(|block| block.signature);
         for block in blocks {
-            root = keys.move_block(Arc::make_mut(block), root, seat_keys);
+            root = keys.move_block(Arc::make_mut(block), (root, signature), seat_keys);
+            signature = Some(block.signature);
         }
     }
 

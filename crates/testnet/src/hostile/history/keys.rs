@@ -51,14 +51,15 @@ impl Keys {
     }
 
     /// Makes `block` a child of `parent_root` with a valid bid, sync aggregate and proposer
-    /// signature. Returns its new root.
+    /// signature. Its `parent_signature`, if it has one, becomes that of the argument. Returns its new root.
     pub fn move_block(
         &self,
         block: &mut SignedBeaconBlock,
-        parent_root: Root,
+        (parent_root, parent_signature): (Root, Option<Signature>),
         seat_keys: &[SecretKey],
     ) -> Root {
         let message = &mut block.message;
+        message.body.parent_signature = message.body.parent_signature.and(parent_signature);
         message.parent_root = parent_root;
         message.body.signed_execution_payload_bid.message.parent_block_root = parent_root;
         message.body.signed_execution_payload_bid.signature =
