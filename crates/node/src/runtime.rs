@@ -273,9 +273,10 @@ pub async fn run_node(options: NodeOptions, environment: Environment) -> Result<
         if environment.allows_duplicate_keys {
             node.allow_duplicate_keys();
         }
-        let head_state = &node.get_chain().get_snapshot().head_state;
+        // A reference would keep this snapshot's states in memory for as long as the node runs.
+        let head_state = node.get_chain().get_snapshot().head_state.clone();
         start_memory_budget(head_state.get_validator_count(), node.get_key_list());
-        start_key_hints(&options, head_state.clone(), chain_status.clone())?;
+        start_key_hints(&options, head_state, chain_status.clone())?;
         for peer in peers {
             node.handle_event(NetworkEvent::PeerConnected(peer), clock())?;
         }
