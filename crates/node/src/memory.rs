@@ -104,12 +104,15 @@ fn read_resident_bytes(statm: &File) -> Option<usize> {
     Some(page_count.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
-/// Adapts the budget to a registry of `validator_count` keys, and to the node's `key_list`. The limit bounds the
-/// process's peak, so it never decreases.
+/// Adapts the budget to a registry of `validator_count` keys. `key_list` raises only the reported limit, since
+/// most of a key's part is for transients, and pools must not fill it.
 pub fn resize_memory_budget(validator_count: usize, key_list: &KeyList) {
-    let local_key_count = key_list.indices.len() + key_list.pending_keys.len();
-    let limit_bytes = compute_memory_limit(validator_count, local_key_count);
-    let limit_bytes = LIMIT_BYTES.fetch_max(limit_bytes, Ordering::Relaxed).max(limit_bytes);
+    // The limit bounds the process's peak, so removed keys still count.
+    static MAX_KEY_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let key_count = key_list.indices.len() + key_list.pending_keys.len();
+    let key_count = MAX_KEY_COUNT.fetch_max(key_count, Ordering::Relaxed).max(key_count);
+    LIMIT_BYTES.store(compute_memory_limit(validator_count, 0), Ordering::Relaxed);
+    let limit_bytes = compute_memory_limit(validator_count, key_count);
     metrics::gauge!("cassowary_memory_limit_bytes").set(limit_bytes as f64);
 }
 
