@@ -45,7 +45,8 @@ pub const LEDGER_COLUMN_LAYOUTS: [ListLayout; LEDGER_COLUMN_COUNT] = [
     ListLayout::for_column::<u32>(MAX_LIST_LENGTH),
 ];
 /// The column that version 3 adds.
-pub const WEIGHT_DIFFERENCES: ListLayout = ListLayout::for_column::<[i16; 2]>(MAX_LIST_LENGTH);
+pub const WEIGHT_DIFFERENCES: ListLayout =
+    ListLayout::for_compressible_column::<[i16; 2]>(MAX_LIST_LENGTH);
 pub const BLOCK_ROOTS: ListLayout =
     ListLayout { is_vector: true, ..ListLayout::for_column::<Root>(SLOTS_PER_PERIOD as usize) };
 pub const PARTICIPATION: ListLayout = ListLayout::for_column::<u64>(1 << 16);

@@ -79,3 +79,23 @@ impl BeaconState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::column::CHUNK_BYTES;
+    use crate::{BeaconState, GenesisOptions, process_slots};
+
+    #[test]
+    fn scattered_differences_take_a_fraction_of_their_chunks() {
+        const CHUNK_COUNT: usize = 16;
+        let (validator_count, parameters) = (CHUNK_COUNT * 1024, Some(Default::default()));
+        let options = GenesisOptions { validator_count, parameters, ..Default::default() };
+        let (config, genesis) = options.create_genesis().unwrap();
+        let mut state = BeaconState::clone(&genesis.state);
+        (0..validator_count).step_by(1024).for_each(|index| state.set_weight(index, 31));
+        process_slots(&mut state, 32, &config).unwrap();
+        let differences = &state.get_ledger().recorded_weights.differences;
+        assert_eq!(differences.iter_nonzero().count(), CHUNK_COUNT);
+        assert!(differences.tree.estimate_unshared_bytes(None) < CHUNK_COUNT * CHUNK_BYTES / 4);
+    }
+}

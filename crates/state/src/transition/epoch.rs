@@ -94,6 +94,7 @@ impl BeaconState {
             ledger.columns.stakes.tree.compress_chunks();
             ledger.columns.validator_owners.tree.compress_chunks();
             ledger.columns.activation_epochs.tree.compress_chunks();
+            ledger.recorded_weights.differences.tree.compress_chunks();
         }
         Ok(())
     }
