@@ -7,11 +7,14 @@ use std::sync::Arc;
 use cassowary_state::{AuthenticatedBlock, BeaconState, COVERING_BLOCK_COUNT, Lookahead};
 use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
-use cassowary_types::{Decode, NetworkConfig, SignedBeaconBlock, Slot};
+use cassowary_types::{Decode, Epoch, NetworkConfig, SignedBeaconBlock, Slot, get_epoch};
 
 use super::limits::MAX_AUTHENTICATED_BLOCKS_PER_JOB;
 use super::messages::Body;
 use crate::chain::Chain;
+
+/// The distance from a block's epoch to the source of its votes, while two thirds of the stake vote, also late.
+const MAX_SOURCE_AGE_EPOCHS: Epoch = 3;
 
 struct Outcome {
     blocks: Vec<AuthenticatedBlock>,
@@ -38,6 +41,16 @@ fn decode_block(body: &Body) -> Option<Arc<SignedBeaconBlock>> {
     Decode::from_ssz_bytes(body).ok()
 }
 
+/// Returns whether the last votes in `blocks` claim a recent justification. Otherwise too little stake has voted
+/// to cover them, as on a side of a partition, and the import would repeat the work of the `Lookahead`.
+fn claims_justification(blocks: &[Arc<SignedBeaconBlock>]) -> bool {
+    let Some(last_block) = blocks.last() else { return false };
+    let min_epoch = get_epoch(last_block.message.slot).saturating_sub(MAX_SOURCE_AGE_EPOCHS);
+    let last_blocks = blocks.iter().rev().take(COVERING_BLOCK_COUNT);
+    let mut votes = last_blocks.flat_map(|block| &block.message.body.attestations);
+    votes.any(|vote| vote.data.source.epoch >= min_epoch)
+}
+
 /// Only a chain with a block in about every second slot is examined. A sparser one is rarely covered, and
 /// its skipped epochs are charged to a budget that only the import has.
 fn examine_bodies(
@@ -51,7 +64,10 @@ fn examine_bodies(
     let candidates = Vec::from_iter(bodies.iter().zip(max_slots).map_while(|(body, max_slot)| {
         decode_block(body).filter(|block| block.message.slot <= max_slot.min(latest_slot))
     }));
-    let blocks = lookahead.authenticate_blocks(&candidates, finalized_state, config);
+    let blocks = match claims_justification(&candidates) {
+        true => lookahead.authenticate_blocks(&candidates, finalized_state, config),
+        false => Vec::new(),
+    };
     let refused_count = bodies.len().min(candidates.len() + 1) - blocks.len();
     Outcome { blocks, refused_count, lookahead }
 }
@@ -136,5 +152,25 @@ impl Authentication {
         let job_queue = std::mem::take(&mut self.job_queue);
         let (is_enabled, is_job_obsolete) = (self.is_enabled, !job_queue.is_idle());
         *self = Self { is_enabled, is_job_obsolete, job_queue, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_state::{BlockOptions, ChainBuilder};
+
+    use super::*;
+
+    #[test]
+    fn only_a_chain_with_two_thirds_of_the_votes_claims_justification() {
+        let (mut builder, mut blocks) = (ChainBuilder::new(1, 1024), Vec::new());
+        for (participation, is_claimed) in [(1.0, true), (0.5, false), (0.75, true)] {
+            for _ in 0..4 * SLOTS_PER_EPOCH {
+                let options = BlockOptions { participation, ..Default::default() };
+                blocks.push(builder.build_block(&options).unwrap().block);
+                assert!(participation < 1.0 || blocks.len() < 3 || claims_justification(&blocks));
+            }
+            assert_eq!(claims_justification(&blocks), is_claimed, "participation {participation}");
+        }
     }
 }
