@@ -295,3 +295,24 @@ fn wrong_state_root_is_found_by_the_import() {
     assert_eq!(blocks.len(), BLOCK_COUNT);
     assert_eq!(apply_authenticated_blocks(genesis, &blocks, config).len(), BLOCK_COUNT - 1);
 }
+
+mod known_issues {
+    use super::*;
+
+    /// K111. It takes the votes of two thirds of the stake for an invalid block.
+    #[test]
+    fn forward_sync_imports_a_covered_block_that_the_state_transition_rejects() {
+        let fixture @ Fixture { builder, built } = &*BLS_FIXTURE;
+        let forge =
+            |body: &mut BeaconBlockBody| body.attestations[0].signature = body.randao_reveal;
+        let (blocks, config) =
+            (fixture.forge_chain(9, forge, Default::default()), builder.get_config());
+        assert!(
+            apply_block(&mut BeaconState::clone(&built[8].state), &blocks[9], config, true)
+                .is_err()
+        );
+        let genesis = &builder.get_anchor().state;
+        let covered = Lookahead::new(genesis).authenticate_blocks(&blocks, genesis, config);
+        assert_eq!(apply_authenticated_blocks(genesis, &covered, config).len(), BLOCK_COUNT);
+    }
+}
