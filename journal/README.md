@@ -36,6 +36,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [nonce](nonce.md): Nonces through a graph of hashes
 - [verified-signatures](verified-signatures.md): Verifying no signature twice
 - [parent-signature](parent-signature.md): A block commits to its parent's signature
+- [compact-evidence](compact-evidence.md): Slashing evidence in a tenth of its size
 - [covered-blocks](covered-blocks.md): Forward sync with covered blocks
 - [large-registry](large-registry.md): A registry of millions
 - [vote-jobs](vote-jobs.md): Votes are verified in jobs
@@ -630,9 +631,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F740](bugs/F740-exits-end-finality.md): Permitted exits ended finality and the leak (fixed in version 3)
 - [F741](bugs/F741-exported-fence.md): An export turned a fence into a vote
 - [F747](bugs/F747-signer-beside-wrong-clocks.md): Two waiting nodes with wrong clocks stopped a signer
-- [F760](bugs/F760-slashing-evidence-delays-blocks.md): One double vote delays an honest block by over 3 s (open)
+- [F760](bugs/F760-slashing-evidence-delays-blocks.md): One double vote delayed an honest block by over 3 s (fixed in version 3)
 - [F764](bugs/F764-large-blocks-exceed-memory-limit.md): Large blocks exceed the memory limit (open)
-- [F765](bugs/F765-deposit-queue-and-local-keys-exceed-memory-limit.md): A long deposit queue, and many local keys, exceed the memory limit (open)
+- [F765](bugs/F765-deposit-queue-and-local-keys-exceed-memory-limit.md): A long deposit queue, and many local keys, exceeded the memory limit (fixed in version 3)
 - [F766](bugs/F766-backfill-delays-first-head.md): The backfill delays a joiner's first head by a quarter (open)
 - [F767](bugs/F767-flood-peer-sums-with-the-stand-in.md): The test flooder is banned under BLS (open)
 - [F773 and F715](bugs/F773-keys-directory-checks.md): Commands skipped the checks of the keys directory, and migrated it

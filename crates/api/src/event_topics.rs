@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use cassowary_protocol::ChainEvent;
 use cassowary_protocol::chain::HeadEvent as HeadChange;
+use cassowary_protocol::{ChainEvent, Slashing};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     AttesterSlashing, Decode, ExecutionPayloadBid, ProposerSlashing, Root,
@@ -39,7 +39,7 @@ impl Server {
             }),
             Topic::ProposerSlashing => ProposerSlashing::from_ssz_bytes(body)
                 .map(|slashing| events.publish_data(EventTopic::ProposerSlashing, || slashing)),
-            Topic::AttesterSlashing => AttesterSlashing::from_ssz_bytes(body)
+            Topic::AttesterSlashing => AttesterSlashing::decode_message(body)
                 .map(|slashing| events.publish_data(EventTopic::AttesterSlashing, || slashing)),
             _ => Ok(()),
         };

@@ -5,19 +5,19 @@ use std::sync::{Arc, LazyLock};
 use cassowary_history::HistoryAnchor;
 use cassowary_protocol::chain::ImportOutcome;
 use cassowary_protocol::{Chain, ChainSnapshot};
-use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder};
+use cassowary_state::{Anchor, BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 use cassowary_storage::{
     ChainStore, HistoryOptions, HistoryReader, HistoryStore, MemoryDisk, Retention,
 };
 use cassowary_types::constants::SELF_BUILD_INDEX;
-use cassowary_types::{NetworkConfig, PayloadStatus, Slot};
+use cassowary_types::{NetworkConfig, PayloadStatus, Schedule, Slot};
 
 pub const KEY_SEED: u64 = 7;
 pub const VALIDATOR_COUNT: usize = 256;
 pub const KEEP_ALL: HistoryOptions =
     HistoryOptions { history_slots: None, payload_retention: Retention::All };
 
-/// A finished period with blocks at both ends, and the start of the next.
+/// A finished period with blocks at both ends, and the start of the next, which is of the latest chain version.
 pub static FIXTURE: LazyLock<Fixture> =
     LazyLock::new(|| Fixture::new((1..=100).chain(250..=270).chain(8180..=8330)));
 
@@ -52,7 +52,13 @@ fn build_options(builder: &ChainBuilder, slot: Slot) -> BlockOptions {
 
 impl Fixture {
     fn new(slots: impl Iterator<Item = Slot>) -> Self {
-        let mut builder = ChainBuilder::new(KEY_SEED, VALIDATOR_COUNT);
+        let options = GenesisOptions {
+            seed: KEY_SEED,
+            validator_count: VALIDATOR_COUNT,
+            ..Default::default()
+        };
+        let schedule = Schedule::new(vec![options.derive_upgrade(256)]).unwrap();
+        let mut builder = ChainBuilder::with_options(&GenesisOptions { schedule, ..options });
         let config = builder.get_config().clone();
         let (chain_disk, history_disk) = <(Arc<MemoryDisk>, Arc<MemoryDisk>)>::default();
         let chain_store = ChainStore::open(chain_disk.clone(), &config).unwrap();

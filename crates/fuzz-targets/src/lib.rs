@@ -6,6 +6,7 @@
 
 mod api;
 mod engine;
+mod evidence;
 mod fixture;
 mod history_items;
 mod history_service;
@@ -29,11 +30,12 @@ pub use input::Input;
 
 pub type Target = fn(&mut Input);
 
-pub const TARGETS: [(&str, Target); 29] = [
+pub const TARGETS: [(&str, Target); 30] = [
     ("anchor-file", state_pieces::check_anchor_file),
     ("api", api::check_requests),
     ("blocks", history_items::check_blocks),
     ("chunk", history_items::check_chunk),
+    ("evidence", evidence::check_messages),
     ("execution-block", engine::check_execution_block),
     ("history-record", light_client::check_history_record),
     ("history-service", history_service::check_backfill),

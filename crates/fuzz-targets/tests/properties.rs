@@ -30,6 +30,11 @@ fn each_target_has_its_own_name() {
 }
 
 #[test]
+fn block_and_compact_evidence_have_one_message() {
+    check_target("evidence", 2000, 128);
+}
+
+#[test]
 fn edited_history_response_is_rejected() {
     for name in ["blocks", "chunk", "records", "period", "payloads"] {
         check_target(name, 1000, 128);

@@ -64,6 +64,11 @@ impl Rules {
         self.version >= 3
     }
 
+    /// Returns whether every peer decodes the compact form of an attester slashing.
+    pub fn has_compact_evidence(&self) -> bool {
+        self.version >= 3
+    }
+
     /// Returns whether the deposit queue has a maximum length.
     pub fn has_deposit_limit(&self) -> bool {
         self.version >= 3

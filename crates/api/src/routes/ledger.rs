@@ -218,13 +218,14 @@ async fn submit_slashing<Evidence: Slashing + DeserializeOwned + 'static>(
     account: &Arc<Account>,
     (topic, request): (Topic, Request),
 ) -> ApiResult<()> {
-    let verify = |slashing: Evidence, body, state: &BeaconState, config: &NetworkConfig| {
+    let verify = |slashing: Evidence, _, state: &BeaconState, config: &NetworkConfig| {
         if slashing.is_beyond_upgrade(state, config) {
             let subject = format!("the upgrade of the evidence's epoch {}", slashing.get_epoch());
             return Err(ApiError::NotYetVerified(subject));
         }
         let result = slashing.check_evidence(state, config);
-        result.map(|()| body).map_err(|error| ApiError::BadRequest(error.to_string()))
+        result.map_err(|error| ApiError::BadRequest(error.to_string()))?;
+        Ok(Bytes::from(slashing.encode_message(state.get_rules())))
     };
     let (body, _guards) = verify_submission(&server, account, (topic, request), verify).await?;
     let build_query = |reply| Query::SubmitSlashing { topic, body, reply };

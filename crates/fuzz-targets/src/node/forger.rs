@@ -169,7 +169,8 @@ impl Forger {
             10 | 11 => self.draw_presence(input, slot),
             _ => (
                 Topic::Block,
-                self.draw_block(input).map_or_else(Vec::new, |block| block.as_ssz_bytes()),
+                self.draw_block(input)
+                    .map_or_else(Vec::new, |block| cassowary_history::encode_block_message(&block)),
             ),
         }
     }

@@ -203,8 +203,7 @@ impl RowContext<'_> {
             body.operations.ssz_append(output);
         }
         for slashing in &body.attester_slashings {
-            self.write_indexed_attestation(output, &slashing.attestation_1)?;
-            self.write_indexed_attestation(output, &slashing.attestation_2)?;
+            self.write_attester_slashing(output, slashing)?;
         }
         write_varint(output, body.attestations.len() as u64);
         for attestation in &body.attestations {
@@ -295,12 +294,8 @@ impl RowContext<'_> {
             body.operations = Decode::from_ssz_bytes(input.read_bytes(length)?)?;
             require(!body.operations.is_empty(), "a row announces operations and has none")?;
         }
-        let slashings = (0..flagged_count % OPERATIONS_FLAG).map(|_| {
-            Ok(AttesterSlashing {
-                attestation_1: self.read_indexed_attestation(input)?,
-                attestation_2: self.read_indexed_attestation(input)?,
-            })
-        });
+        let slashings =
+            (0..flagged_count % OPERATIONS_FLAG).map(|_| self.read_attester_slashing(input));
         body.attester_slashings = build_list(slashings.collect::<Result<_, VerifyError>>()?)?;
         batch.blocks.push(block);
 
@@ -379,6 +374,25 @@ impl RowContext<'_> {
             beacon_block_root: read_root(input, self.earlier_roots)?,
             source: self.read_checkpoint(input)?,
             target: self.read_checkpoint(input)?,
+        })
+    }
+
+    pub fn write_attester_slashing(
+        &self,
+        output: &mut Vec<u8>,
+        slashing: &AttesterSlashing,
+    ) -> Result<(), VerifyError> {
+        self.write_indexed_attestation(output, &slashing.attestation_1)?;
+        self.write_indexed_attestation(output, &slashing.attestation_2)
+    }
+
+    pub fn read_attester_slashing(
+        &self,
+        input: &mut Input,
+    ) -> Result<AttesterSlashing, VerifyError> {
+        Ok(AttesterSlashing {
+            attestation_1: self.read_indexed_attestation(input)?,
+            attestation_2: self.read_indexed_attestation(input)?,
         })
     }
 

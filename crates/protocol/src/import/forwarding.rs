@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cassowary_history::decode_block_message;
 use cassowary_storage::StorageError;
 use cassowary_types::p2p::{NetworkCommand, Offense, PeerId, Topic};
-use cassowary_types::{Decode, Root, SignedBeaconBlock, Slot, Timestamp};
+use cassowary_types::{Root, SignedBeaconBlock, Slot, Timestamp};
 
 use super::{Admission, Context, Importer, Source};
 use crate::chain::VerifiedPayload;
@@ -73,7 +74,7 @@ impl Importer {
     /// Returns the block if it may be forwarded before its import. A proposer can thus make the
     /// network carry one invalid block per slot, as it can one valid block.
     fn check_block(&mut self, body: &[u8], now: Timestamp) -> Option<Arc<SignedBeaconBlock>> {
-        let block = SignedBeaconBlock::from_ssz_bytes(body).ok()?;
+        let block = decode_block_message(body).ok()?;
         let is_forwarded = block.message.slot > self.forwarding.last_block_slot
             && self.chain.has_expected_proposer(&block, self.get_latest_block_slot(now));
         is_forwarded.then(|| {

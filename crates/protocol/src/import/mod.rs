@@ -214,7 +214,7 @@ impl Importer {
         context: &Context,
     ) -> Result<Admission, StorageError> {
         let admission = match topic {
-            Topic::Block => match SignedBeaconBlock::from_ssz_bytes(&body) {
+            Topic::Block => match cassowary_history::decode_block_message(&body) {
                 Ok(block) => self.import_block(block.into(), source, false, context)?.admission,
                 Err(error) => error.into(),
             },

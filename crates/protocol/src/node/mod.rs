@@ -442,7 +442,9 @@ impl Node {
             let envelope =
                 proposal.envelope.map(|envelope| (Topic::Payload, envelope.as_ssz_bytes()));
             for (topic, bytes) in
-                [(Topic::Block, proposal.block.as_ssz_bytes())].into_iter().chain(envelope)
+                [(Topic::Block, cassowary_history::encode_block_message(&proposal.block))]
+                    .into_iter()
+                    .chain(envelope)
             {
                 let admission = self.submit(topic, bytes.into(), now)?;
                 // A separate signer also sends the blocks of its other nodes, and repeats them.

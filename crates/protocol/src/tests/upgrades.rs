@@ -11,7 +11,7 @@ use cassowary_types::{
 
 use super::*;
 use crate::chain::ImportOutcome;
-use crate::{Admission, Chain, Readiness, StartOptions, WaitReason};
+use crate::{Admission, Chain, Readiness, Slashing, StartOptions, WaitReason};
 
 const UPGRADE_SLOT: Slot = 8192;
 const MAX_PAYLOAD_BYTES: usize = 2000;
@@ -337,6 +337,61 @@ fn block_that_an_earlier_release_cannot_decode_is_not_forwarded_before_the_upgra
     assert!(first.message.body.parent_signature.is_some());
     chain.get_state(last.root, UPGRADE_SLOT).unwrap();
     assert!(chain.has_expected_proposer(&first, UPGRADE_SLOT));
+}
+
+#[test]
+fn proposers_of_version_3_repeat_the_parents_signature_and_send_evidence_compactly() {
+    let nodes = &mut [0..32, 32..64].map(|it| open_node_beside_other_rules(true, it));
+    let (mut builder, slot) = (create_builder(true), UPGRADE_SLOT + 162);
+    run_nodes(nodes, UPGRADE_SLOT + 2..slot, true);
+    builder.build_blocks(1).unwrap();
+    let body =
+        builder.build_attester_slashing(&[5]).encode_message(builder.get_state().get_rules());
+    assert!(cassowary_history::is_compact_message(&body));
+    let now = builder.get_config().get_slot_start(slot);
+    assert!(nodes[0].submit_slashing(Topic::AttesterSlashing, body.into(), now).unwrap());
+    run_nodes(nodes, slot..slot + 3, true);
+    for chain in nodes.iter().map(Node::get_chain) {
+        assert!(!chain.get_head_state().is_slashable(5));
+        let read_block = |root| chain.get_store().read_block(root).unwrap().unwrap();
+        let head = read_block(chain.get_head().root).message.clone();
+        assert!(head.slot > slot);
+        assert_eq!(head.body.parent_signature, Some(read_block(head.parent_root).signature));
+    }
+    // A block that is not the first of its slot takes another path.
+    let chain = nodes[1].get_chain();
+    let block = chain
+        .iter_blocks(slot)
+        .filter_map(|it| chain.get_store().read_block(it.1).unwrap())
+        .find(|it| !it.message.body.attester_slashings.is_empty())
+        .unwrap();
+    let (body, now) = (cassowary_history::encode_block_message(&block), now + 3 * SLOT_DURATION);
+    assert!(cassowary_history::is_compact_message(&body));
+    assert_eq!(nodes[1].submit(Topic::Block, body.into(), now).unwrap(), Admission::Ignored);
+}
+
+#[test]
+fn evidence_travels_only_in_the_form_of_the_heads_version() {
+    let mut builder = create_builder(true);
+    let (config, slashing) = (builder.get_config().clone(), builder.build_attester_slashing(&[5]));
+    let blocks = builder.build_blocks(1).unwrap();
+    let forms = [slashing.as_ssz_bytes(), slashing.encode_message(builder.get_state().get_rules())];
+    for (block_count, expected) in forms.iter().enumerate() {
+        for body in &forms {
+            let (disk, slot) = (create_disk(&config, &blocks[..block_count]), UPGRADE_SLOT + 1);
+            let (mut node, now) =
+                (open_node(&config, &disk, slot, 0).unwrap(), config.get_slot_start(slot));
+            assert!(
+                node.submit_slashing(Topic::AttesterSlashing, body.clone().into(), now).unwrap()
+            );
+            node.poll(now).unwrap();
+            let published = node.take_commands().into_iter().filter_map(|command| match command {
+                NetworkCommand::Publish { topic: Topic::AttesterSlashing, body } => Some(body),
+                _ => None,
+            });
+            assert_eq!(Vec::from_iter(published), [&expected[..]], "{block_count} blocks");
+        }
+    }
 }
 
 #[test]

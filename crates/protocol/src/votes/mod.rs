@@ -216,7 +216,13 @@ impl Pools {
                 self.proposer_slashings.insert(chain, Decode::from_ssz_bytes(bytes)?, false)
             }
             Topic::AttesterSlashing => {
-                self.attester_slashings.insert(chain, Decode::from_ssz_bytes(bytes)?, false)
+                // Only the form of the head's rules is forwarded. Release 0.6.0 bans the sender of the compact one,
+                // and the other has ten times its size. The pool publishes evidence that came in the wrong form.
+                let needs_compact = chain.get_head_state().get_rules().has_compact_evidence();
+                let is_forwarded = cassowary_history::is_compact_message(bytes) == needs_compact;
+                let slashing = Slashing::decode_message(bytes)?;
+                self.attester_slashings.insert(chain, slashing, !is_forwarded)?;
+                ignore_unless(is_forwarded)
             }
         }
     }
@@ -469,9 +475,10 @@ impl Pools {
                 messages.push((topic, attestation.as_ssz_bytes()));
             }
         }
-        let slashings = self.proposer_slashings.take_unpublished();
+        let rules = chain.get_head_state().get_rules();
+        let slashings = self.proposer_slashings.take_unpublished(rules);
         messages.extend(slashings.map(|bytes| (Topic::ProposerSlashing, bytes)));
-        let slashings = self.attester_slashings.take_unpublished();
+        let slashings = self.attester_slashings.take_unpublished(rules);
         messages.extend(slashings.map(|bytes| (Topic::AttesterSlashing, bytes)));
         Ok(messages)
     }

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use cassowary_history::{decode_slashing_message, encode_slashing_message};
 use cassowary_state::{
     BeaconState, OperationError, check_attester_slashing, check_proposer_slashing,
 };
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
-    AttesterSlashing, Decode, Encode, Epoch, NetworkConfig, ProposerSlashing, Root,
+    AttesterSlashing, Decode, Encode, Epoch, NetworkConfig, ProposerSlashing, Root, Rules,
     SignedVoluntaryExit, get_epoch,
 };
+use ssz::DecodeError;
 
 use super::Pools;
 use super::limits::{MAX_PENDING_SLASHING_BYTES, MAX_PENDING_SLASHINGS};
@@ -17,6 +19,15 @@ use super::outcome::{Validation, check_limit, ignore_unless, reject_unless};
 use crate::chain::Chain;
 
 pub trait Slashing: Decode + Encode {
+    /// Returns the gossip message of a node whose head has `rules`.
+    fn encode_message(&self, _rules: &Rules) -> Vec<u8> {
+        self.as_ssz_bytes()
+    }
+
+    fn decode_message(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::from_ssz_bytes(bytes)
+    }
+
     /// Returns the validators that the evidence proves slashable, in increasing order.
     fn get_offenders(&self) -> Vec<u64>;
     /// Returns the highest validator index whose key the evidence needs.
@@ -61,6 +72,14 @@ impl Slashing for ProposerSlashing {
 }
 
 impl Slashing for AttesterSlashing {
+    fn encode_message(&self, rules: &Rules) -> Vec<u8> {
+        encode_slashing_message(self, rules)
+    }
+
+    fn decode_message(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode_slashing_message(bytes)
+    }
+
     fn get_offenders(&self) -> Vec<u64> {
         let other_indices = &self.attestation_2.attesting_indices;
         let indices = self.attestation_1.attesting_indices.iter().copied();
@@ -143,7 +162,7 @@ impl<T: Slashing> SlashingPool<T> {
     }
 
     fn needs_encoded_slashing(&self, chain: &Chain, body: &[u8]) -> bool {
-        let offenders = T::from_ssz_bytes(body).map(|slashing| slashing.get_offenders());
+        let offenders = T::decode_message(body).map(|slashing| slashing.get_offenders());
         offenders.unwrap_or_default().iter().any(|index| self.needs_evidence(chain, *index))
     }
 
@@ -175,9 +194,10 @@ impl<T: Slashing> SlashingPool<T> {
     }
 
     /// Yields the encodings of the slashings that this node detected since the last call.
-    pub fn take_unpublished(&mut self) -> impl Iterator<Item = Vec<u8>> {
+    pub fn take_unpublished(&mut self, rules: &Rules) -> impl Iterator<Item = Vec<u8>> {
         self.pending.iter_mut().filter_map(|pending| {
-            std::mem::take(&mut pending.is_unpublished).then(|| pending.slashing.as_ssz_bytes())
+            std::mem::take(&mut pending.is_unpublished)
+                .then(|| pending.slashing.encode_message(rules))
         })
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use cassowary_types::p2p::{MessageId, NetworkCommand, NetworkEvent, Topic, Verdict};
-use cassowary_types::{Decode, SealKey, SignedBeaconBlock, Slot, Timestamp, read_system_time};
+use cassowary_types::{Decode, SealKey, Slot, Timestamp, read_system_time};
 
 use crate::checker::record::{HopSample, TracedMessage, get_peer_tag};
 
@@ -13,9 +13,10 @@ pub(super) struct HopTracer(HashMap<MessageId, (Timestamp, HopSample)>);
 
 fn identify_message(topic: Topic, body: &[u8]) -> Option<(TracedMessage, Slot)> {
     match topic {
-        Topic::Block => {
-            Some((TracedMessage::Block, SignedBeaconBlock::from_ssz_bytes(body).ok()?.message.slot))
-        }
+        Topic::Block => Some((
+            TracedMessage::Block,
+            cassowary_history::decode_block_message(body).ok()?.message.slot,
+        )),
         Topic::SealKey => {
             Some((TracedMessage::SealKey, SealKey::from_ssz_bytes(body).ok()?.seal.message.slot))
         }

@@ -248,7 +248,9 @@ impl SignatureChecker {
     ) -> Result<bool> {
         let (publication, new_vote) = match topic {
             Topic::Block => {
-                let block = decode_message::<SignedBeaconBlock>(body)?.message;
+                let block = cassowary_history::decode_block_message(body)
+                    .map_err(|error| anyhow!("published an undecodable block: {error:?}"))?
+                    .message;
                 let (slot, proposer) = (block.slot, block.proposer_index);
                 let publication = Publication { time, slot, source_epoch: 0 };
                 match self.state_roots.get(&(slot, proposer)) {
