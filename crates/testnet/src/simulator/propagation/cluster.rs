@@ -26,6 +26,8 @@ use crate::simulator::scenario::HostIndex;
 const BOOT_NODE_COUNT: usize = 4;
 /// The nodes start one after another within this time.
 const START_DURATION: Duration = SLOT_DURATION.saturating_mul(2);
+/// Nodes meet each other's work only in the next window, so busy cores divide a window in this many.
+const BUSY_WINDOW_COUNT: u32 = 3;
 
 /// Each datagram with its arrival time and its sender. Those of one sender are in order.
 type Inbox = Vec<(Timestamp, HostIndex, BytesMut)>;
@@ -36,6 +38,10 @@ pub trait Workload: Default + Send {
     fn run_step(&mut self, core: &mut NetworkCore, now: Timestamp) -> Result<bool>;
     fn get_deadline(&self) -> Timestamp;
     fn configure_core(&self, _config: &mut CoreConfig) {}
+    /// Sets the time for which new work waits for a core. Returns the CPU time of the work since the last call.
+    fn exchange_cpu_load(&mut self, _delay: Duration) -> Duration {
+        Duration::ZERO
+    }
 }
 
 impl Workload for Application {
@@ -45,6 +51,11 @@ impl Workload for Application {
 
     fn get_deadline(&self) -> Timestamp {
         Application::get_deadline(self)
+    }
+
+    fn exchange_cpu_load(&mut self, delay: Duration) -> Duration {
+        self.cpu_delay = delay;
+        std::mem::take(&mut self.cpu_time)
     }
 }
 
@@ -122,7 +133,8 @@ impl<'a, App: Workload> Cluster<'a, App> {
     pub fn run_for(&mut self, duration: Duration) -> Result<()> {
         let end_time = self.now + duration;
         while self.now < end_time {
-            let window = MIN_DELAY.min(end_time - self.now);
+            let window_count = if self.machines.has_busy_cores { BUSY_WINDOW_COUNT } else { 1 };
+            let window = (MIN_DELAY / window_count).min(end_time - self.now);
             self.now += window;
             let Self { now, inboxes, topology, nodes, machines } = self;
             nodes.par_iter_mut().with_max_len(8).try_for_each_init(Vec::new, |buffer, node| {
@@ -186,9 +198,12 @@ impl<App: Workload> RelayNode<App> {
                 continue;
             }
             core.run_timers(now);
+            application.exchange_cpu_load(port.cpu_delay);
             while application.run_step(core, now)? {
                 core.run_timers(now);
             }
+            port.cpu_time += application.exchange_cpu_load(port.cpu_delay);
+            port.wakeup_count += 1;
             while let Some(transmit) = core.poll_transmit(now, buffer) {
                 let Some(receiver) = get_host(transmit.destination) else { continue };
                 let mut path = topology.get_path(*host, receiver);

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use cassowary_links::{AccessLink, Topology};
 use cassowary_node::builder::RevealMode;
-use cassowary_types::constants::MAX_PAYLOAD_BYTES;
+use cassowary_types::constants::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES};
 use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -23,7 +23,7 @@ use self::cluster::Cluster;
 use self::machines::Machines;
 pub use self::report::PropagationReport;
 use self::report::Samples;
-use self::workload::{REVEAL_OFFSET, SlotPlan, Voters};
+use self::workload::{BLOCK_BYTES, REVEAL_OFFSET, SlotPlan, Voters};
 use super::SLOT_DURATION;
 use super::network::Random;
 use crate::hostile::relay::RelayBehaviour;
@@ -56,6 +56,9 @@ pub struct PropagationOptions {
     /// The sizes of the payloads, which are incompressible.
     #[arg(long, value_name = "KIB,...", value_delimiter = ',', default_value = "91,727")]
     pub payload_kib: Vec<usize>,
+    /// The size of the measured slots' blocks on the wire.
+    #[arg(long, value_name = "BYTES", default_value_t = BLOCK_BYTES)]
+    pub block_bytes: usize,
     /// Builders send the ciphertext only at the reveal, with parity.
     #[arg(long)]
     pub unsealed: bool,
@@ -93,6 +96,9 @@ pub struct PropagationOptions {
     /// passes half as many.
     #[arg(long, value_name = "COUNT", default_value = "100000", requires = "nodes_per_machine")]
     pub machine_datagram_rate: NonZeroU32,
+    /// The cores that the nodes of such a machine share. Those of the slowest are half as fast. Default: one for each node.
+    #[arg(long, value_name = "COUNT", requires = "nodes_per_machine")]
+    pub cores_per_machine: Option<NonZeroU32>,
     /// Selects the topology and the run.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -112,6 +118,12 @@ impl PropagationOptions {
                 "--payload-kib has {kib}, expected 1 to {max_kib}"
             );
         }
+        ensure!(
+            self.block_bytes <= MAX_BLOCK_BYTES / 2,
+            "--block-bytes is {}, expected at most {}",
+            self.block_bytes,
+            MAX_BLOCK_BYTES / 2
+        );
         ensure!(self.slot_count > 0, "--slots is 0, expected at least 1");
         let percents = [self.silent_percent, self.lying_percent, self.killed_percent];
         let percent = percents.into_iter().fold(0, usize::saturating_add);
@@ -162,7 +174,11 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
     cluster.set_behaviour(&lying_hosts, RelayBehaviour::Lying);
     if let Some(count) = options.nodes_per_machine {
         let machine_count = options.node_count.div_ceil(count.get());
-        cluster.machines = Machines::new(machine_count, options.machine_datagram_rate.get());
+        cluster.machines = Machines::new(
+            machine_count,
+            options.machine_datagram_rate.get(),
+            options.cores_per_machine,
+        );
     }
     cluster.start_nodes()?;
     let cpu_factor = u32::from(options.bls_delays) * u32::from(options.cpu_slowdown);
@@ -173,8 +189,15 @@ pub fn measure_propagation(options: &PropagationOptions) -> Result<PropagationRe
             let proposer = proposers.choose(&mut random).copied().unwrap_or_default();
             builders.rotate_left(1);
             let hosts = [proposer, builders[0], builders[1 % builders.len()]];
-            let plan =
-                SlotPlan::new(cluster.now, hosts, payload_bytes, mode, &voters, &mut random)?;
+            let block_bytes = if payload_bytes == 0 { BLOCK_BYTES } else { options.block_bytes };
+            let plan = SlotPlan::new(
+                cluster.now,
+                hosts,
+                [block_bytes, payload_bytes],
+                mode,
+                &voters,
+                &mut random,
+            )?;
             let plan = Arc::new(plan);
             cluster.start_slot(&plan, cpu_factor);
             cluster.run_for(kill_offset)?;

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::cluster::{Cluster, RelayNode};
-use super::workload::{BLOCK_BYTES, REVEAL_OFFSET, SlotPlan, Voters};
+use super::workload::{REVEAL_OFFSET, SlotPlan, Voters};
 use crate::checker::Distribution;
 use crate::simulator::scenario::HostIndex;
 
@@ -139,7 +139,7 @@ impl<'a> Samples<'a> {
             };
             delays.map(|(host, delay)| delay + get_transfer_time(host)).collect()
         };
-        let block_bounds = compute_bounds(plan.proposer, BLOCK_BYTES);
+        let block_bounds = compute_bounds(plan.proposer, plan.block_bytes);
         let payload_bounds = compute_bounds(plan.builder, plan.reveal_bytes);
         let reveal_time = plan.start_time + REVEAL_OFFSET;
         for &host in &self.hosts {

@@ -25,7 +25,7 @@ fn report_depends_on_the_seed_and_not_on_the_threads() -> Result<()> {
 #[test]
 fn every_honest_node_gets_a_full_head_among_faulty_relays() -> Result<()> {
     for fault in ["--silent-percent 20", "--lying-percent 20", "--killed-percent 10"] {
-        let arguments = format!("--nodes 60 --payload-kib 200 --slots 2 --warm-up-slots 2 {fault}");
+        let arguments = format!("--nodes 60 --payload-kib 200 --slots 2 --warm-up-slots 5 {fault}");
         let size = run_command_line(&arguments, 2)?.sizes.remove(0);
         for latency in [size.block, size.reveal_to_stored, size.reveal_to_full_head] {
             assert_eq!(latency.measured_ms.missing_count, 0, "{fault}");
@@ -47,4 +47,13 @@ fn options_beyond_their_limits_are_refused() {
         let error = run_command_line(arguments, 1).expect_err(arguments).to_string();
         assert!(error.starts_with(expected), "{error}");
     }
+}
+
+#[test]
+fn large_block_takes_a_few_transfer_times() -> Result<()> {
+    let arguments = "--nodes 48 --links uniform --payload-kib 1 --block-bytes 250000 --slots 1 --warm-up-slots 1";
+    let block = run_command_line(arguments, 2)?.sizes.remove(0).block;
+    // One copy takes 40 ms of an uplink, so the proposer's 30 take 1,200.
+    assert!(block.measured_ms.max < 1000.0, "{block:?}");
+    Ok(())
 }

@@ -20,9 +20,9 @@ use crate::simulator::scenario::HostIndex;
 
 pub const TOPICS: [Topic; 6] =
     [Topic::Bid, Topic::Block, Topic::Payload, Topic::PtcVote, Topic::SyncVote, Topic::Aggregate];
-/// A block's size on the wire. Its other bytes are nearly uniform bit lists.
+/// A usual block's size on the wire, and the nearly uniform bit lists that compression removes from any.
 pub const BLOCK_BYTES: usize = 1280;
-const UNCOMPRESSED_BLOCK_BYTES: usize = 2560;
+const BIT_LIST_BYTES: usize = 1280;
 pub const REVEAL_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() / 4);
 const BID_OFFSET: Duration = Duration::from_secs(SLOT_DURATION.as_secs() * 2 / 3);
 /// An aggregate's signature and bits, and the vote data that all aggregates of a slot share.
@@ -74,6 +74,8 @@ pub struct SlotPlan {
     /// When each aggregate is published.
     aggregate_times: BTreeMap<Bytes, Timestamp>,
     slot: Slot,
+    /// The block's size on the wire.
+    pub block_bytes: usize,
     block: Bytes,
     /// The messages that a node needs to store the payload.
     payload_parts: Vec<Publication>,
@@ -120,14 +122,14 @@ impl SlotPlan {
     pub fn new(
         start_time: Timestamp,
         [proposer, builder, next_builder]: [HostIndex; 3],
-        payload_bytes: usize,
+        [block_bytes, payload_bytes]: [usize; 2],
         mode: RevealMode,
         voters: &Voters,
         random: &mut Random,
     ) -> Result<Self> {
         let slot = start_time.as_secs() / SLOT_DURATION.as_secs();
-        let mut block = draw_bytes(BLOCK_BYTES, random);
-        block.resize(UNCOMPRESSED_BLOCK_BYTES, 0);
+        let mut block = draw_bytes(block_bytes, random);
+        block.resize(block_bytes + BIT_LIST_BYTES, 0);
         let (block, beacon_block_root) = (Bytes::from(block), Root::new(random.random()));
         let transactions = VariableList::new(draw_bytes(payload_bytes, random))
             .map_err(|_| anyhow!("a payload of {payload_bytes} bytes exceeds the limit"))?;
@@ -189,6 +191,7 @@ impl SlotPlan {
             payload_bytes,
             aggregate_times,
             slot,
+            block_bytes,
             block,
             payload_parts,
             publications,
@@ -215,6 +218,9 @@ pub struct Application {
     pub aggregate_delays: Vec<Duration>,
     /// Multiplies the durations of verification and import. With 0, they take no time.
     cpu_factor: u32,
+    /// The time for which new work waits for a core of its machine, and the CPU time that the machine has not been charged.
+    pub cpu_delay: Duration,
+    pub cpu_time: Duration,
     /// The end of the running import. No batch starts before it.
     busy_until: Timestamp,
     /// The messages that are being verified, until `verified_at`.
@@ -294,12 +300,19 @@ impl Application {
         self.seat_vote_count += vote_count as u64;
         self.seat_vote_duration += compute_duration(vote_count);
         let duration = compute_duration(self.batch.len() - unsigned_count);
-        self.verified_at = now.max(self.busy_until) + duration * self.cpu_factor;
+        self.verified_at = self.charge_work(duration, now);
+    }
+
+    /// Returns when work that takes `duration` on an idle core ends.
+    fn charge_work(&mut self, duration: Duration, now: Timestamp) -> Timestamp {
+        let duration = duration * self.cpu_factor;
+        self.cpu_time += duration;
+        (now + self.cpu_delay * u32::from(!duration.is_zero())).max(self.busy_until) + duration
     }
 
     /// Returns when an import that takes `duration` ends.
     fn start_import(&mut self, duration: Duration, now: Timestamp) -> Timestamp {
-        self.busy_until = now.max(self.busy_until) + duration * self.cpu_factor;
+        self.busy_until = self.charge_work(duration, now);
         self.busy_until
     }
 
