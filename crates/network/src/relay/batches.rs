@@ -82,6 +82,8 @@ pub(super) struct Forwarded {
     /// The peers that get it besides those that asked for the topic.
     pub seeds: Vec<PeerIndex>,
     pub is_broadcast: bool,
+    /// Leaves get it only if they are among `seeds`.
+    pub is_withheld: bool,
 }
 
 #[derive(Default)]
@@ -193,8 +195,13 @@ impl Relay {
                     batch.send_at = None;
                     messages.append(&mut batch.accepted);
                 }
+                messages.retain(|message| !self.pace_message(message));
                 self.forward_messages(&messages);
             }
+        }
+        let votes = self.take_released_votes(now);
+        if !votes.is_empty() {
+            self.forward_messages(&votes);
         }
     }
 
@@ -217,10 +224,11 @@ impl Relay {
         let has_seeds = messages.iter().any(|message| !message.seeds.is_empty());
         let peers = self.peers.iter().filter(|(_, peer)| has_seeds || peer.pushed != 0);
         let mut batches: Vec<_> = peers.map(|(index, peer)| (*index, peer, Vec::new())).collect();
-        for message @ Forwarded { id, topic, seeds, .. } in messages {
+        for message @ Forwarded { id, topic, seeds, is_withheld, .. } in messages {
             let (mut cached, mask) = (self.messages.get_mut(*id), get_topic_mask(*topic));
             for (index, peer, batch) in &mut batches {
-                if (peer.pushed & mask != 0 || seeds.contains(index))
+                let is_pushed = peer.pushed & mask != 0 && !(*is_withheld && peer.is_leaf());
+                if (is_pushed || seeds.contains(index))
                     && cached.as_mut().is_none_or(|message| message.add_receiver(*index))
                 {
                     batch.push(message);
@@ -241,7 +249,7 @@ impl Relay {
     }
 }
 
-fn encode_batch(batch: &[&Forwarded]) -> Vec<Bytes> {
+pub(super) fn encode_batch(batch: &[&Forwarded]) -> Vec<Bytes> {
     let broadcasts = batch.iter().filter(|it| it.is_broadcast);
     let frames = broadcasts.map(|it| Frame::Broadcast(it.topic, it.body.clone()).encode());
     let others = batch.iter().filter(|it| !it.is_broadcast).map(|it| (it.topic, it.body.clone()));

@@ -27,7 +27,7 @@ const MAX_ROUTE_DELAY_MS: u16 = 64;
 /// What each hop adds to a route's delay, for verification.
 const HOP_DELAY_MS: u16 = 3;
 /// A collector waits for one window after the first vote of an aggregate.
-const PTC_WINDOWS_PER_SLOT: u32 = 400;
+const PTC_WINDOWS_PER_SLOT: u32 = 300;
 const SYNC_WINDOWS_PER_SLOT: u32 = 40;
 /// A timeout allows this long for a node on the path that is still storing the payload.
 const TIMEOUT_MARGINS_PER_SLOT: u32 = 120;
@@ -300,7 +300,9 @@ impl Relay {
     /// Without `is_loop_free`, the route to a dead collector would circulate until its delay is too long.
     pub(super) fn select_collector(&mut self, now: Timestamp) {
         self.collection.earlier_routes.retain(|_, (_, expires_at)| now < *expires_at);
-        let own_route = CollectorRoute { priority: self.collection.priority, delay_ms: 0 };
+        // A collector sends each sum to all its peers at once.
+        let priority = self.collection.priority >> u32::from(!self.has_fast_uplink());
+        let own_route = CollectorRoute { priority, delay_ms: 0 };
         let peers = self.peers.iter().filter(|(_, peer)| peer.parent_backoff.is_due(now));
         (self.collection.route, self.collection.parent) = peers
             .filter(|(_, peer)| self.collection.is_loop_free(peer.collector))
@@ -321,12 +323,18 @@ impl Relay {
         }
     }
 
+    /// Returns whether `vote` is a PTC vote, and the flooded ones on its subject have no majority.
+    pub(super) fn lacks_majority(&self, vote: &SeatVote) -> bool {
+        let round = self.collection.rounds.get(&vote.subject);
+        vote.subject.payload_present.is_some()
+            && round.is_none_or(|round| round.flooded_seats.count_members() <= PTC_SIZE / 2)
+    }
+
     /// See `LARGE_VOTE_SEAT_COUNT`.
     pub(super) fn is_large_vote(&self, vote: &SeatVote) -> bool {
         let (round, no_seats) = (self.collection.rounds.get(&vote.subject), PositionSet::default());
         let flooded_seats = round.map_or(&no_seats, |round| &round.flooded_seats);
-        vote.subject.payload_present.is_some()
-            && flooded_seats.count_members() <= PTC_SIZE / 2
+        self.lacks_majority(vote)
             && vote.seats.count_difference(flooded_seats) >= LARGE_VOTE_SEAT_COUNT
     }
 
@@ -338,9 +346,7 @@ impl Relay {
         }
         let round = self.collection.rounds.get(&vote.subject);
         let mut pending = round.into_iter().flat_map(Round::iter_pending);
-        let is_needed = vote.subject.payload_present.is_some()
-            && round.is_none_or(|round| round.flooded_seats.count_members() <= PTC_SIZE / 2);
-        match is_needed || pending.any(|it| it.vote.seats.is_subset(&vote.seats)) {
+        match self.lacks_majority(vote) || pending.any(|it| it.vote.seats.is_subset(&vote.seats)) {
             true => Class::PtcVote,
             false => Class::Background,
         }

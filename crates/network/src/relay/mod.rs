@@ -3,11 +3,13 @@
 //! A driver reports peers, frames, commands and verdicts. After any number of them, and at
 //! `get_next_deadline`, it calls `run_timers` and drains `poll_action`.
 
+mod backbone;
 mod batches;
 mod cache;
 mod collection;
 mod counters;
 mod muting;
+mod pacing;
 mod peers;
 mod repair;
 mod stripes;
@@ -26,11 +28,14 @@ use metrics::gauge;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use self::backbone::Backbone;
+pub use self::backbone::LEAF_FLAG;
 use self::batches::{Batch, Class, Forwarded};
 use self::cache::MessageCache;
 pub use self::collection::CollectorRoute;
 use self::collection::{Collection, MAX_LINK_ROUND_TRIP, SeatVote};
 use self::counters::Counters;
+use self::pacing::Pacing;
 pub use self::peers::RelayFailures;
 use self::peers::{Peer, PeerIndex};
 use self::repair::Repair;
@@ -118,6 +123,8 @@ pub struct Relay {
     unpublished: Unpublished,
     batches: [Batch; Class::ALL.len()],
     collection: Collection,
+    backbone: Backbone,
+    pacing: Pacing,
     transfers: Transfers,
     forest: Forest,
     repair: Repair,
@@ -136,9 +143,12 @@ impl Relay {
     pub fn new(config: RelayConfig, now: Timestamp) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let phase = config.slot_duration.mul_f64(random.random());
+        let priority = random.random();
         Self {
             config,
-            collection: Collection::new(random.random()),
+            collection: Collection::new(priority),
+            backbone: Backbone::new(priority),
+            pacing: Pacing::default(),
             random,
             subscribed: 0,
             peers: BTreeMap::new(),
@@ -184,6 +194,8 @@ impl Relay {
             .chain(transfers)
             .chain(selection)
             .chain(self.collection.deadline)
+            .chain(self.backbone.deadline)
+            .chain(self.pacing.get_deadline())
             .fold(self.next_heartbeat_at, Timestamp::min)
     }
 
@@ -204,6 +216,7 @@ impl Relay {
         self.check_transfers(now);
         self.update_trees(now);
         self.run_batches(now);
+        self.send_paced_copies(now);
     }
 
     fn run_heartbeat(&mut self, now: Timestamp) {
@@ -321,16 +334,24 @@ impl Relay {
             (false, _) if is_broadcast && may_broadcast => self.select_seeds(topic, usize::MAX),
             (false, _) => Vec::new(),
         };
-        if let Some(vote) = vote {
-            seeds.extend(self.record_flooded_vote(vote, now));
+        let lacks_majority =
+            |relay: &Self| vote.as_ref().is_some_and(|it| relay.lacks_majority(it));
+        let is_partial = lacks_majority(self);
+        if is_own && is_partial {
+            seeds.extend(self.iter_backbone_peers());
         }
-        let is_broadcast = is_own && may_broadcast;
-        self.queue_forwarding(
-            class,
-            Forwarded { id, topic, body, seeds, is_broadcast },
-            is_own,
-            now,
-        );
+        if let Some(vote) = &vote {
+            seeds.extend(self.record_flooded_vote(vote.clone(), now));
+        }
+        let (is_broadcast, is_withheld) = (is_own && may_broadcast, is_partial && !is_own);
+        let message = Forwarded { id, topic, body, seeds, is_broadcast, is_withheld };
+        if is_withheld {
+            self.withhold_vote(&message, now);
+        }
+        if is_partial && !lacks_majority(self) {
+            self.release_votes(now);
+        }
+        self.queue_forwarding(class, message, is_own, now);
         self.queue_announcement(class, id, now);
     }
 
@@ -341,7 +362,8 @@ impl Relay {
             self.peers.get(index).is_some_and(|peer| peer.get_round_trip() <= MAX_LINK_ROUND_TRIP)
         };
         let enters_region = publisher.is_some_and(|index| !is_regional(&index));
-        seeds.retain(|index| enters_region && is_regional(index));
+        let is_leaf = |index: &PeerIndex| self.peers.get(index).is_some_and(Peer::is_leaf);
+        seeds.retain(|index| !is_leaf(index) && enters_region && is_regional(index));
         seeds.truncate(REGIONAL_SEED_COUNT);
         seeds
     }
@@ -421,6 +443,7 @@ impl Relay {
                 self.handle_messages((peer, index), vec![(topic, body)], true, now)?
             }
             Frame::Announce(ids) => self.handle_announcement(index, ids, now),
+            Frame::Received(id) => self.record_receipt(index, id),
             Frame::Request(ids) => self.handle_request(index, ids),
             Frame::Shard { id, .. }
             | Frame::RequestShards { id, .. }

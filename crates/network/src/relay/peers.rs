@@ -13,9 +13,10 @@ use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Relay;
+use super::backbone::LEAF_FLAG;
 use super::collection::CollectorRoute;
 use super::muting::Muting;
-use super::wire::{Frame, TopicMask, get_topic_mask};
+use super::wire::{ContentId, Frame, TopicMask, get_topic_mask};
 use crate::Direction;
 
 /// Identifies one connection to a peer. It is reused only after 2^32 connections.
@@ -25,7 +26,9 @@ pub(super) type PeerIndex = u32;
 const BLOCK_PROVIDER_COUNTS: (usize, usize) = (4, 2);
 /// With three and a fifth of the relays faulty, 0.8% of the nodes would have no honest one.
 const PTC_PROVIDER_COUNTS: (usize, usize) = (3, 1);
-/// The same for bids, aggregates, sync votes and operations.
+/// Near and distant providers in the backbone, which a node of it has in place of two near ones.
+const BACKBONE_PROVIDER_COUNTS: (usize, usize) = (4, 1);
+/// Like `BLOCK_PROVIDER_COUNTS`, for bids, aggregates, sync votes and operations.
 const VOTE_PROVIDER_COUNTS: (usize, usize) = (2, 1);
 const SUBNET_PROVIDER_COUNTS: (usize, usize) = (0, 3);
 /// The range of the backoff of a provider that has delivered nothing.
@@ -95,6 +98,8 @@ pub(super) struct Peer {
     round_trip: Duration,
     /// The time that the peer's last frame has spent in queues.
     pub inbound_delay: Duration,
+    /// Of the last `Frame::Received` that named an unknown message.
+    pub received_id: Option<ContentId>,
 }
 
 impl Peer {
@@ -151,6 +156,7 @@ impl Relay {
             rank: self.random.random(),
             round_trip,
             inbound_delay: Duration::ZERO,
+            received_id: None,
             collector: CollectorRoute::default(),
             parent_backoff: Backoff::default(),
         };
@@ -273,7 +279,7 @@ impl Relay {
 
     /// Selects the providers of every group, and tells the peers whose role has changed.
     pub(super) fn select_providers(&mut self, now: Timestamp) {
-        let is_near = self.build_near_test();
+        let (is_near, is_leaf) = (self.build_near_test(), self.is_leaf());
         let mut provided: BTreeMap<PeerIndex, TopicMask> = BTreeMap::new();
         for group in iter_groups(self.subscribed) {
             let (near_count, random_count) = match group {
@@ -310,8 +316,21 @@ impl Relay {
                 select(near_count, &get_near_cost);
                 select(PREFERRED_PROVIDER_COUNT, &get_preferred_cost);
             } else {
+                // Any node can claim to be in the backbone, so the other two PTC providers ignore that claim.
+                if group != get_topic_mask(Topic::PtcVote) {
+                    select(near_count - 1, &get_near_cost);
+                } else if is_leaf {
+                    select(near_count - 1, &|peer| {
+                        Some(2 * u8::from(!is_near(peer)) + u8::from(peer.is_leaf()))
+                    });
+                } else {
+                    let (near_count, distant_count) = BACKBONE_PROVIDER_COUNTS;
+                    select(near_count, &|peer| get_near_cost(peer).filter(|_| !peer.is_leaf()));
+                    select(distant_count, &|peer| {
+                        (!peer.is_leaf()).then_some(is_near(peer).into())
+                    });
+                }
                 // These groups have most of the frames, so a preferred provider replaces a near one.
-                select(near_count - 1, &get_near_cost);
                 let preferred_count = select(1, &get_preferred_cost);
                 select(1 - preferred_count, &get_near_cost);
             }
@@ -319,7 +338,8 @@ impl Relay {
         let slot_duration = self.config.slot_duration;
         let mut frames = Vec::new();
         for (index, peer) in &mut self.peers {
-            let subscribed = self.subscribed & !peer.muting.get_topics(now);
+            let flags = if is_leaf { LEAF_FLAG } else { 0 };
+            let subscribed = self.subscribed & !peer.muting.get_topics(now) | flags;
             let pushed = provided.get(index).copied().unwrap_or(0);
             let (sent_topics, sent_route) = peer.notified.unzip();
             let has_new_topics = peer.provided != pushed || sent_topics != Some(subscribed);

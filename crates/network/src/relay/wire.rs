@@ -32,7 +32,7 @@ const GLOBAL_TOPICS: [Topic; 11] = [
 ];
 /// The metric label and the traffic class of each kind byte. An offer follows the shards that were
 /// pushed before it, so that its receiver does not request those again.
-pub const FRAME_KINDS: [(&str, TrafficClass); 14] = [
+pub const FRAME_KINDS: [(&str, TrafficClass); 15] = [
     ("interest", TrafficClass::Vote),
     ("contribution", TrafficClass::Urgent),
     ("compressed", TrafficClass::Vote),
@@ -47,6 +47,7 @@ pub const FRAME_KINDS: [(&str, TrafficClass); 14] = [
     ("broadcast", TrafficClass::Urgent),
     ("late_stripes", TrafficClass::Urgent),
     ("cancel_shards", TrafficClass::Urgent),
+    ("received", TrafficClass::Urgent),
 ];
 /// Is followed by the first two bytes of another frame, and by the rest in a zstd frame.
 const COMPRESSED_KIND: u8 = 2;
@@ -161,6 +162,8 @@ pub enum Frame {
     Routes(Vec<RouteUpdate>),
     /// A block, a key or a large PTC vote from its publisher, which the receiver forwards to further peers.
     Broadcast(Topic, Bytes),
+    /// The sender has this large message, and needs no copy. Releases before 0.7.0 ignore this kind.
+    Received(ContentId),
 }
 
 impl Frame {
@@ -193,6 +196,7 @@ impl Frame {
             }
             Self::Announce(ids) => put_ids(4, ids),
             Self::Request(ids) => put_ids(5, ids),
+            Self::Received(id) => put_ids(14, &[*id]),
             Self::RequestShards { id, shards } => encode_shard_set(6, *id, shards, &mut bytes),
             Self::Shard { id, index, shard } => {
                 put_ids(SHARD_KIND, &[*id]);
@@ -253,6 +257,7 @@ impl Frame {
             }
             12 => Self::LateStripes { id: get_id(bytes)?, stripes: bytes.try_get_u32_le().ok()? },
             13 => Self::CancelShards { id: get_id(bytes)?, shards: decode_shard_set(bytes)? },
+            14 => Self::Received(get_id(bytes)?),
             10 => Self::Routes(decode_list(bytes, decode_update)?),
             _ => return None,
         };

@@ -24,7 +24,7 @@ impl Fixture {
         let mut fixture = Self::new();
         for (peer, delay_ms) in PEERS.into_iter().zip([0, 10]) {
             let collector = CollectorRoute { priority: u64::MAX, delay_ms };
-            let (subscribed, pushed) = (u128::MAX, u128::MAX);
+            let (subscribed, pushed) = (ALL_TOPICS, ALL_TOPICS);
             fixture.relay.set_round_trip(peer, NEAR_ROUND_TRIP);
             fixture
                 .send_frame(peer, Frame::Interest { sequence: 2, subscribed, pushed, collector });
@@ -109,7 +109,7 @@ fn timeout_extension_delays_only_a_small_sum() {
             fixture.relay.publish_message(Topic::PtcVote, create_vote(seats), fixture.now);
         }
         let sum = (PEERS[0], Frame::Broadcast(Topic::PtcVote, create_vote(0..seat_count)));
-        fixture.now += Duration::from_millis(29);
+        fixture.now += Duration::from_millis(39);
         assert!(!fixture.run_timers().0.contains(&sum));
         fixture.now += Duration::from_millis(1);
         assert_eq!(fixture.run_timers().0.contains(&sum), is_flooded);
@@ -121,7 +121,8 @@ fn timeout_extension_delays_only_a_small_sum() {
 fn broadcast_vote_goes_to_further_peers_only_where_it_enters_a_region() {
     for (round_trip, is_forwarded) in [(ROUND_TRIP, true), (NEAR_ROUND_TRIP, false)] {
         let (mut fixture, collector) = (Fixture::new(), CollectorRoute::default());
-        let interest = Frame::Interest { sequence: 2, subscribed: u128::MAX, pushed: 0, collector };
+        let interest =
+            Frame::Interest { sequence: 2, subscribed: ALL_TOPICS, pushed: 0, collector };
         fixture.send_frame(PEERS[1], interest);
         fixture.relay.set_round_trip(PEERS[0], round_trip);
         fixture.relay.set_round_trip(PEERS[1], NEAR_ROUND_TRIP);
@@ -173,7 +174,7 @@ fn lost_route_is_withdrawn_from_a_peer_that_has_a_better_one() {
         let collector = CollectorRoute { priority, delay_ms: 0 };
         fixture.send_frame(
             peer,
-            Frame::Interest { sequence, subscribed: u128::MAX, pushed: 0, collector },
+            Frame::Interest { sequence, subscribed: ALL_TOPICS, pushed: 0, collector },
         );
         fixture.advance_time().0.into_iter().find_map(|(peer, frame)| match frame {
             Frame::Interest { collector, .. } if peer == PEERS[1] => Some(collector.priority),
@@ -203,7 +204,8 @@ fn route_that_can_lead_through_the_node_does_not_replace_a_lost_one() {
     for (delay_ms, keeps_collector) in [(10, true), (22, false)] {
         let mut fixture = Fixture::with_parent();
         let collector = CollectorRoute { priority: u64::MAX, delay_ms };
-        let interest = Frame::Interest { sequence: 3, subscribed: u128::MAX, pushed: 0, collector };
+        let interest =
+            Frame::Interest { sequence: 3, subscribed: ALL_TOPICS, pushed: 0, collector };
         fixture.send_frame(PEERS[1], interest);
         fixture.relay.remove_peer(PEERS[0]);
         fixture.advance_time();
@@ -216,7 +218,7 @@ fn route_that_can_lead_through_the_node_does_not_replace_a_lost_one() {
 #[test]
 fn node_offers_no_route_while_it_ignores_every_vote() {
     let (mut fixture, collector) = (Fixture::with_parent(), CollectorRoute::default());
-    let interest = Frame::Interest { sequence: 3, subscribed: u128::MAX, pushed: 0, collector };
+    let interest = Frame::Interest { sequence: 3, subscribed: ALL_TOPICS, pushed: 0, collector };
     fixture.send_frame(PEERS[1], interest);
     assert_eq!(find_offered_priority(&mut fixture), Some(u64::MAX));
     let cases =
@@ -269,7 +271,8 @@ fn failed_parent_is_avoided_after_a_reconnection() {
         fixture.relay.add_peer(PEERS[0], Direction::Inbound, NEAR_ROUND_TRIP);
         fixture.relay.restore_failures(PEERS[0], failures.unwrap_or_default());
         let collector = CollectorRoute { priority: u64::MAX, delay_ms: 0 };
-        let interest = Frame::Interest { sequence: 1, subscribed: u128::MAX, pushed: 0, collector };
+        let interest =
+            Frame::Interest { sequence: 1, subscribed: ALL_TOPICS, pushed: 0, collector };
         fixture.send_frame(PEERS[0], interest);
         fixture.advance_time();
         fixture.relay.publish_message(Topic::PtcVote, create_vote(2..4), fixture.now);
@@ -296,7 +299,7 @@ fn changing_route_costs_limited_frames_and_its_last_value_is_sent() {
     let mut fixture = Fixture::with_parent();
     let create_interest = |sequence, priority| {
         let collector = CollectorRoute { priority, delay_ms: 0 };
-        Frame::Interest { sequence, subscribed: u128::MAX, pushed: 0, collector }
+        Frame::Interest { sequence, subscribed: ALL_TOPICS, pushed: 0, collector }
     };
     fixture.send_frame(PEERS[1], create_interest(3, 0));
     let mut priorities = Vec::new();
@@ -314,4 +317,29 @@ fn changing_route_costs_limited_frames_and_its_last_value_is_sent() {
     }
     assert!(priorities.len() <= 14 * 12, "{} frames", priorities.len());
     assert_eq!(priorities.last(), Some(&(u64::MAX - 600)));
+}
+
+#[test]
+fn leaf_gets_the_sums_in_one_frame_at_the_majority_or_after_a_timeout() {
+    for (last_seat, expected_delay_ms) in [(257, 0), (256, 210)] {
+        let (mut fixture, collector) = (Fixture::new(), CollectorRoute::default());
+        let (subscribed, pushed) = (ALL_TOPICS | LEAF_FLAG, ALL_TOPICS);
+        fixture
+            .send_frame(PEERS[1], Frame::Interest { sequence: 2, subscribed, pushed, collector });
+        let parts = [0..100, 100..200, 200..last_seat];
+        for seats in parts.clone() {
+            fixture.now += Duration::from_millis(20);
+            assert!(!fixture.run_timers().0.iter().any(|it| matches!(it.1, Frame::Messages(_))));
+            fixture.send_frame(PEERS[0], create_flood(seats));
+            let id = fixture.run_timers().1[0].0;
+            fixture.relay.apply_verdict(id, Verdict::Accept, fixture.now);
+        }
+        let votes = parts.map(|seats| (Topic::PtcVote, create_vote(seats)));
+        let (expected, start_time) = ((PEERS[1], Frame::Messages(votes.into())), fixture.now);
+        while !fixture.run_timers().0.contains(&expected) {
+            assert!(fixture.now < start_time + SLOT_DURATION, "the leaf has no votes");
+            fixture.now = fixture.relay.get_next_deadline();
+        }
+        assert_eq!(fixture.now - start_time, Duration::from_millis(expected_delay_ms));
+    }
 }

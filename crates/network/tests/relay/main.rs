@@ -3,6 +3,7 @@
 
 mod collection;
 mod model;
+mod pacing;
 mod stripes;
 mod workload;
 
@@ -24,6 +25,7 @@ use self::workload::*;
 const NETWORK_SIZE: usize = 120;
 const VOTER_COUNT: usize = 20;
 const PAYLOAD_BYTES: usize = 200_000;
+const ALL_TOPICS: u128 = !LEAF_FLAG;
 
 /// Runs a slot and checks that every honest node gets the block, the payload and a PTC majority.
 fn check_slot(model: &mut Model) {
@@ -136,8 +138,8 @@ impl Fixture {
                 peer,
                 Frame::Interest {
                     sequence: 1,
-                    subscribed: u128::MAX,
-                    pushed: u128::MAX,
+                    subscribed: ALL_TOPICS,
+                    pushed: ALL_TOPICS,
                     collector: CollectorRoute::default(),
                 },
             );
@@ -457,7 +459,7 @@ fn votes_with_two_senders_share_announcements_and_those_with_one_do_not_wait() {
             listener,
             Frame::Interest {
                 sequence: 1,
-                subscribed: u128::MAX,
+                subscribed: ALL_TOPICS,
                 pushed: 0,
                 collector: CollectorRoute::default(),
             },

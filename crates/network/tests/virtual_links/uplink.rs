@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cassowary_links::{AccessLink, Region, Topology};
+use cassowary_network::relay::Frame;
 use cassowary_network::{ChannelId, CoreConfig};
 use cassowary_types::p2p::*;
 
@@ -73,10 +74,26 @@ fn send_block(network: &mut TestNetwork, byte_count: usize) {
     send_block_from(network, 0, byte_count);
 }
 
-fn send_block_from(network: &mut TestNetwork, publisher: usize, byte_count: usize) {
+fn create_block(network: &TestNetwork, byte_count: usize) -> bytes::Bytes {
     let mut body = network.now.as_nanos().to_le_bytes().to_vec();
     body.resize(byte_count, 0);
-    let command = NetworkCommand::Publish { topic: Topic::Block, body: body.into() };
+    body.into()
+}
+
+/// Like `send_block`, but all copies enter the transport at once. The relay paces those of a large block.
+fn send_burst(network: &mut TestNetwork, byte_count: usize) {
+    let frame = Frame::Messages(vec![(Topic::Block, create_block(network, byte_count))]);
+    for index in 1..network.nodes.len() {
+        network.nodes[0].core.push_frame(get_peer(index), &frame, network.now);
+    }
+    // A command wakes the node.
+    network.send_command(0, ChannelId::Live, NetworkCommand::Subscribe(Topic::Block));
+    network.run_for(BLOCK_INTERVAL);
+}
+
+fn send_block_from(network: &mut TestNetwork, publisher: usize, byte_count: usize) {
+    let body = create_block(network, byte_count);
+    let command = NetworkCommand::Publish { topic: Topic::Block, body };
     network.send_command(publisher, ChannelId::Live, command);
     network.run_for(BLOCK_INTERVAL);
 }
@@ -157,7 +174,7 @@ fn one_burst_a_slot_finds_the_rate_and_follows_its_changes() {
         for (up_mbit, burst_count) in [(50.0, 1), (25.0, 2), (200.0, 2), (10.0, 2), (50.0, 2)] {
             network.links.set_link(0, AccessLink { up_mbit, ..AccessLink::HOME });
             for _ in 0..burst_count {
-                publish_block(&mut network, 60_000);
+                send_burst(&mut network, 60_000);
                 network.run_for(8 * SECOND);
             }
             let estimate = network.nodes[0].core.get_uplink_rate().unwrap() / 125_000.0;

@@ -115,10 +115,12 @@ fn get_link_cost(peer: &Peer) -> LinkCost {
 impl Relay {
     /// Sets the rate from which this node's share of the trees follows.
     pub fn set_uplink_rate(&mut self, bytes_per_s: f64) {
+        self.pacing.uplink_rate = Some(bytes_per_s);
         let capacity = compute_capacity(bytes_per_s);
         // Each change moves children, so the noise of an estimate is ignored.
         if capacity.abs_diff(self.forest.capacity) * 3 > self.forest.capacity.max(capacity) {
             self.forest.capacity = capacity;
+            self.is_selection_due = true;
         }
     }
 

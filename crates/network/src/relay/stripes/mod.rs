@@ -20,7 +20,8 @@ use cassowary_types::{Decode, SIGNED_SEAL_BYTES, SignedExecutionPayloadBid, Time
 
 pub(super) use self::forest::Forest;
 use self::forest::{BID_LIFETIME_SLOTS, PAYLOAD_LIFETIME_SLOTS};
-use self::routes::{REFERENCE_RATE, compute_uplink_rate};
+use self::routes::REFERENCE_RATE;
+pub(super) use self::routes::compute_uplink_rate;
 pub use self::routes::{Route, RouteUpdate, StripeMask};
 pub use self::transfer::ShardSet;
 use self::transfer::Transfer;
