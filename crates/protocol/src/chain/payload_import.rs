@@ -145,17 +145,20 @@ impl Chain {
             if seal.message.ciphertext_bytes > limit + overhead {
                 return Err(ImportOutcome::Invalid(EnvelopeError::TooLarge(limit).into()));
             }
-            seal.verify(&bid, signer, &self.config)
-                .map_err(|error| ImportOutcome::Invalid(error.into()))
+            let result = seal.verify(&bid, signer, &self.config);
+            result.map(|_| bid).map_err(|error| ImportOutcome::Invalid(error.into()))
         });
-        if result.is_ok() && !self.store.has_payload(seal.message.beacon_block_root) {
+        if let Ok(bid) = &result
+            && !self.store.has_payload(seal.message.beacon_block_root)
+        {
             self.store.begin_sync(self.store.get_last_number());
+            self.prepare_reveal_messages(bid);
         }
         result.err().unwrap_or(ImportOutcome::Imported)
     }
 
     /// Hashes to the curve what the builder and the PTC will sign, if the head has the slot of `bid`.
-    pub(crate) fn prepare_reveal_messages(&self, bid: &ExecutionPayloadBid) {
+    fn prepare_reveal_messages(&self, bid: &ExecutionPayloadBid) {
         let (config, head) = (&self.config, self.get_head());
         if head.slot != bid.slot {
             return;

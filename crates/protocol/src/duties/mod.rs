@@ -14,7 +14,8 @@ use cassowary_state::{BeaconState, BlockError, StateError};
 use cassowary_storage::{DiskJob, KeysError, SlashingProtection, StorageError};
 use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{
-    Encode, Head, NetworkConfig, PayloadStatus, Slot, Timestamp, ValidatorIndex, get_epoch,
+    Encode, Head, NetworkConfig, PayloadStatus, SignatureScheme, Slot, Timestamp, ValidatorIndex,
+    get_epoch,
 };
 
 use self::link::SignerLink;
@@ -33,6 +34,10 @@ use crate::votes::{GossipOutcome, Pools};
 pub(crate) const VOTE_DEADLINE_TWELFTHS: u32 = 3;
 /// Twelfths of a slot after which the PTC reports the payload missing.
 const PTC_DEADLINE_TWELFTHS: u32 = 6;
+
+/// Under BLS, the votes for another node's block wait for this part of a slot. Signing and verifying them would
+/// compete with the block's own spread. See `journal/block-relay.md`.
+const BLOCK_SPREADS_PER_SLOT: u32 = 48;
 
 /// Only `Storage` is fatal. The others cost one duty.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +74,8 @@ struct SlotProgress {
     has_proposed: bool,
     /// The request whose signatures the slot's block waits for.
     awaited_inputs: Option<BlockInputsRequest>,
+    /// Until then, a block causes no vote.
+    min_vote_time: Timestamp,
     has_voted: bool,
     /// When the committee votes were requested, until the first is signed.
     vote_request_time: Option<Timestamp>,
@@ -242,6 +249,7 @@ impl Duties {
         let duty_deadlines = [0, VOTE_DEADLINE_TWELFTHS, PTC_DEADLINE_TWELFTHS]
             .map(|twelfths| self.config.get_slot_time(slot, twelfths))
             .into_iter()
+            .chain([self.progress.min_vote_time])
             .filter(|deadline| has_duties && *deadline > now);
         let next_slot_start = self.config.get_slot_start(slot.saturating_add(1));
         let tunnel_deadline =
@@ -365,6 +373,7 @@ impl Duties {
             let request = skip_failed_duty(proposal::find_proposal(chain, &self.signer, slot))?;
             self.progress.awaited_inputs = request;
             if let Some(request) = request {
+                self.progress.min_vote_time = Timestamp::ZERO;
                 self.signer.send_request(SignRequest::BlockInputs(request), slot);
             }
         }
@@ -423,7 +432,11 @@ impl Duties {
                 .unwrap_or(previous.slot + Slot::from(previous.has_voted));
             let first_slot = first_slot.max(slot.saturating_sub(MAX_OVERDUE_SLOT_COUNT));
             let overdue_slots = if previous.may_sign { first_slot..slot } else { slot..slot };
-            self.progress = SlotProgress { slot, overdue_slots, ..Default::default() };
+            let is_bls = self.config.signature_scheme == SignatureScheme::Bls;
+            let delay = self.config.get_slot_duration() / BLOCK_SPREADS_PER_SLOT;
+            let min_vote_time = self.config.get_slot_start(slot) + delay * is_bls.into();
+            self.progress =
+                SlotProgress { slot, overdue_slots, min_vote_time, ..Default::default() };
         }
         self.progress.may_sign = true;
         true
@@ -437,6 +450,9 @@ fn sign_slot_votes(
     config: &NetworkConfig,
 ) -> Result<(), DutyError> {
     let SlotProgress { slot, has_voted, has_sync_voted, has_ptc_voted, .. } = *progress;
+    if voter.now < progress.min_vote_time {
+        return Ok(());
+    }
     let is_vote_due = voter.now >= config.get_slot_time(slot, VOTE_DEADLINE_TWELFTHS);
     let has_block = voter.chain.iter_blocks(slot).next().is_some();
     let needs_sync_vote = !has_sync_voted && (is_vote_due || !voter.signer.is_probe_slot(slot));

@@ -362,9 +362,6 @@ impl Importer {
                 self.pools.handle_block(&mut self.chain, &block)?;
             }
         }
-        if last_block.message.slot >= self.current_slot {
-            self.chain.prepare_reveal_messages(last_block.message.get_bid());
-        }
         self.pools.handle_block(&mut self.chain, &last_block)
     }
 

@@ -127,7 +127,7 @@ impl Node {
     }
 
     /// Polls the duties only after a message or at their deadline, as the real node does.
-    fn run_step(&mut self, time: Timestamp) -> Vec<(Topic, Bytes)> {
+    pub fn run_step(&mut self, time: Timestamp) -> Vec<(Topic, Bytes)> {
         let (now, mut inbox) = (time, std::mem::take(&mut self.inbox));
         let message_count = inbox.len();
         inbox.retain(|(due, topic, body)| *due > time || !self.handle_message(*topic, body, now));

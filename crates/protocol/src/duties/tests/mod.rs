@@ -12,7 +12,7 @@ use cassowary_state::{BlockOptions, GenesisOptions, derive_builder_secret_key};
 use cassowary_types::p2p::Topic;
 use cassowary_types::{
     Attestation, AttestationData, Domain, Encode, Epoch, ExecutionPayloadBid, PayloadAttestation,
-    Root, SignatureScheme, SignedBeaconBlock, SignedExecutionPayloadBid, TreeHash,
+    Root, SignedBeaconBlock, SignedExecutionPayloadBid, TreeHash,
 };
 
 use self::cluster::{Cluster, Message};
@@ -92,6 +92,25 @@ fn blocks_and_votes_are_valid_under_bls() {
     cluster.run_until(4);
     cluster.assert_views_are_equal();
     assert_eq!(cluster.get_blocks().iter().map(count_votes).collect::<Vec<_>>(), [2, 2, 2]);
+}
+
+#[test]
+fn bls_votes_for_a_received_block_wait_until_it_has_spread() {
+    let options = GenesisOptions { signature_scheme: SignatureScheme::Bls, ..Default::default() };
+    let mut cluster = Cluster::with_options(2, options);
+    cluster.run_until(2);
+    let start_time = cluster.time;
+    let has_topic =
+        |messages: &[(Topic, bytes::Bytes)], topic| messages.iter().any(|it| it.0 == topic);
+    let messages = [0, 1].map(|index| cluster.nodes[index].run_step(start_time));
+    let proposer_index = messages.iter().position(|it| has_topic(it, Topic::Block)).unwrap();
+    let node = &mut cluster.nodes[1 - proposer_index];
+    let (_, block) = messages[proposer_index].iter().find(|it| it.0 == Topic::Block).unwrap();
+    node.handle_message(Topic::Block, block, start_time);
+    assert!(!has_topic(&node.run_step(start_time), Topic::SyncVote));
+    let vote_time = node.duties.get_next_deadline(&node.pools, start_time);
+    assert_eq!(vote_time - start_time, Duration::from_millis(250));
+    assert!(has_topic(&node.run_step(vote_time), Topic::SyncVote));
 }
 
 #[test]
