@@ -99,6 +99,9 @@ impl NetworkCore {
     /// Runs the relay's timers and actions.
     pub(super) fn run_relay(&mut self) {
         self.relay.run_timers(self.now);
+        if let Some(end_time) = self.relay.get_history_pause_end().filter(|time| *time > self.now) {
+            self.transport.pause_history(end_time - self.now);
+        }
         while let Some(action) = self.relay.poll_action() {
             match action {
                 RelayAction::Deliver(event) => self.push_event(ChannelId::Live, event),

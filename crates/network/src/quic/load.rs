@@ -9,6 +9,11 @@ use super::{ConnectionId, Transport};
 use crate::limits::LINK_LOAD_INTERVAL;
 
 impl Transport {
+    /// Sends nothing of `Queue::History` for `duration`.
+    pub fn pause_history(&mut self, duration: Duration) {
+        self.uplink.paused_until = self.uplink.paused_until.max(self.now + duration);
+    }
+
     /// Returns the load since the last call. With `is_downloading`, it also pings a peer, so that
     /// the next call has a delay sample even if the node sends nothing else.
     pub fn measure_load(&mut self, is_downloading: bool) -> LinkLoad {

@@ -130,13 +130,34 @@ fn six_late_stripes_are_requested_from_the_backup_unless_the_parent_is_repairing
     assert_eq!(list_requested_peers(&mut fixture, 100), [PEERS[1]; 6]);
 }
 
-#[test]
-fn slow_ciphertext_is_repaired_later_only_if_all_sources_meet_a_queue() {
+/// Returns the seal and the shards of a megabyte.
+fn split_ciphertext() -> Vec<Frame> {
     let ciphertext = vec![7; 1_000_000];
     let shard_root = compute_shard_root(&ciphertext, 0).unwrap();
     let message = PayloadSeal { ciphertext_bytes: 1_000_000, shard_root, ..Default::default() };
     let seal = SignedPayloadSeal { message, ..Default::default() }.as_ssz_bytes();
-    let frames = Fixture::split_payload(Topic::SealedPayload, &[seal, ciphertext].concat());
+    Fixture::split_payload(Topic::SealedPayload, &[seal, ciphertext].concat())
+}
+
+#[test]
+fn stripe_of_a_dead_parent_is_repaired_soon_after_a_shared_queue_has_drained() {
+    let (mut fixture, third_peer) = (create_child(), PeerId(Root::repeat_byte(3)));
+    let mut frames = split_ciphertext();
+    fixture.relay.add_peer(third_peer, Direction::Inbound, ROUND_TRIP);
+    fixture.accept_header(frames.remove(0));
+    let shards = frames.into_iter().enumerate().filter(|(index, _)| index % STRIPE_COUNT != 0);
+    for (index, shard) in shards {
+        let peer = [PEERS[0], PEERS[1], third_peer][index % 3];
+        fixture.relay.set_inbound_delay(peer, Duration::from_millis(200));
+        fixture.send_frame(peer, shard);
+        assert_eq!(list_requested_peers(&mut fixture, 20), []);
+    }
+    assert_eq!(list_requested_peers(&mut fixture, 400), [PEERS[1]]);
+}
+
+#[test]
+fn slow_ciphertext_is_repaired_later_only_if_all_sources_meet_a_queue() {
+    let frames = split_ciphertext();
     for (delays_ms, is_delayed) in [([200; 3], true), ([200, 200, 5], false)] {
         let (mut fixture, third_peer) = (create_child(), PeerId(Root::repeat_byte(3)));
         fixture.relay.add_peer(third_peer, Direction::Inbound, ROUND_TRIP);

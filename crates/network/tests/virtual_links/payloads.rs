@@ -201,3 +201,18 @@ fn relays_with_slow_uplinks_do_not_delay_the_fast_nodes() {
 fn relays_that_overestimate_their_uplinks_make_no_fast_node_miss_a_payload() {
     check_slow_uplinks(build_trees_on_fast_links, SLOT_DURATION / 2);
 }
+
+#[test]
+fn history_upload_pauses_while_a_large_payload_arrives() {
+    let links = [AccessLink::DATA_CENTRE; 3];
+    let mut network = build_trees(Topology::new_regional(links, Region::Europe, 1));
+    crate::uplink::start_download(&mut network, 2, 1, 50_000);
+    let topic = Topic::SealedPayload;
+    let body = create_payload(topic, 0, vec![1; 10 << 20]);
+    network.send_command(0, ChannelId::Live, NetworkCommand::Publish { topic, body });
+    let byte_counts = [150, 150, 2000].map(|duration_ms| {
+        network.run_for(Duration::from_millis(duration_ms));
+        std::mem::take(&mut network.nodes[2].downloaded_bytes)
+    });
+    assert!(byte_counts[1] == 0 && byte_counts[2] > 0, "{byte_counts:?}");
+}

@@ -20,7 +20,7 @@ fn connect_star(link: AccessLink, peer_count: usize, seed: u64) -> TestNetwork {
     TestNetwork::connect([link].into_iter().chain(vec![AccessLink::DATA_CENTRE; peer_count]), seed)
 }
 
-fn start_download(network: &mut TestNetwork, client: usize, server: usize, chunk_bytes: usize) {
+pub fn start_download(network: &mut TestNetwork, client: usize, server: usize, chunk_bytes: usize) {
     start_requests(network, client, server, chunk_bytes, 16);
 }
 

@@ -39,6 +39,12 @@ const PUBLICATIONS_PER_SLOT: f64 = 6.0;
 /// The least time for which shards wait for their header before their push is cancelled.
 const MIN_HEADER_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// History uploads pause while a payload of this size arrives: until this long after its last shard, and for at most
+/// this part of a slot. Their packets would share the peers' downlinks and hosts with its shards.
+const MIN_PAUSING_PAYLOAD_BYTES: usize = 512 * 1024;
+const HISTORY_PAUSE_DURATION: Duration = Duration::from_millis(200);
+const MAX_HISTORY_PAUSES_PER_SLOT: u32 = 5;
+
 /// A frame about the payload `id`, with its encoding.
 pub(super) struct TransferFrame {
     pub id: ContentId,
@@ -87,6 +93,19 @@ fn list_nearest_subscribers(peers: &BTreeMap<PeerIndex, Peer>) -> Vec<(PeerIndex
 }
 
 impl Relay {
+    /// Returns until when history uploads pause. See `MIN_PAUSING_PAYLOAD_BYTES`.
+    pub fn get_history_pause_end(&self) -> Option<Timestamp> {
+        let max_duration = self.config.slot_duration / MAX_HISTORY_PAUSES_PER_SLOT;
+        let transfers = self.transfers.entries.values();
+        transfers
+            .filter(|it| it.get_header().get_layout().get_byte_count() >= MIN_PAUSING_PAYLOAD_BYTES)
+            .filter_map(|it| {
+                let max_end_time = it.get_download_start()? + max_duration;
+                Some(max_end_time.min(it.updated_at + HISTORY_PAUSE_DURATION))
+            })
+            .max()
+    }
+
     /// Returns how late a shard of the transfer `id` may be at least.
     fn get_min_timeout(&self, id: ContentId, header: &ShardHeader) -> Duration {
         match header.is_sealed() && self.transfers.revealed_id != Some(id) {

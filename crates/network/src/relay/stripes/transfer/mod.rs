@@ -142,6 +142,11 @@ impl Transfer {
         self.count_needed() == 0 || !self.local_shards.is_empty()
     }
 
+    /// Returns when the header arrived, if shards are missing.
+    pub fn get_download_start(&self) -> Option<Timestamp> {
+        (!self.is_complete()).then_some(self.progress.header_at)
+    }
+
     fn get_pushed_stripes(&self) -> StripeMask {
         self.exchanges.values().fold(0, |stripes, exchange| stripes | exchange.pushed)
     }

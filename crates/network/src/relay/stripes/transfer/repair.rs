@@ -33,6 +33,9 @@ const LAG_FREE_SLOWDOWN: u32 = 2;
 /// Shards meet a *shared queue* if the last frames of all their sources, and of this many, have waited this long.
 const MIN_SHARED_QUEUE_SOURCE_COUNT: usize = 3;
 const MIN_SHARED_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// A transfer that has half of its shards and gets no further one for this time is *idle*. A queue would keep
+/// delivering, so the rest is behind failed relays, and the allowances for queues do not apply.
+const IDLE_DURATION: Duration = Duration::from_millis(400);
 /// Peers that are queried at the first stall of a stripe without a backup. Each stall doubles it.
 const FIRST_QUERY_PEER_COUNT: usize = 8;
 /// Peers can drop queries and stop answering them, so they are repeated, ever more rarely.
@@ -79,10 +82,12 @@ pub struct Progress {
     sealed_extension: Duration,
     /// The lag when the shards last met a shared queue. A repair would pass that too, so sources get further time.
     lag: Duration,
+    /// See `IDLE_DURATION`.
+    is_idle: bool,
     received_bytes: usize,
     /// The time that a parent gets for its repair.
     repair_duration: Duration,
-    header_at: Timestamp,
+    pub header_at: Timestamp,
     first_shard_at: Option<Timestamp>,
     is_reviewed: bool,
     /// When all queries are sent again.
@@ -133,6 +138,7 @@ impl Progress {
             timeout_extension: Duration::ZERO,
             sealed_extension: compute_upload_time(layout.get_byte_count()).min(min_timeout * 2),
             lag: Duration::ZERO,
+            is_idle: false,
             received_bytes: 0,
             repair_duration: (compute_upload_time(layout.get_byte_count())
                 .saturating_sub(MIN_TIMEOUT)
@@ -171,6 +177,7 @@ impl Progress {
     fn get_due_time(&self, stripe: &Stripe) -> Timestamp {
         stripe.expected_at
             + match (stripe.status, stripe.stall_count, stripe.parent) {
+                _ if self.is_idle => Duration::ZERO,
                 (Status::Queried, ..) | (_, 0, None) => Duration::ZERO,
                 (_, 0, _) => self.lag * 2 + self.sealed_extension,
                 _ => self.lag,
@@ -224,7 +231,7 @@ impl Transfer {
         let exponent = self.progress.duplicate_count * DOUBLINGS_PER_COPY
             / self.frames.len().max(STRIPE_COUNT);
         self.progress.timeout * (1 << exponent.min(MAX_TIMEOUT_EXPONENT))
-            + self.progress.timeout_extension
+            + self.progress.timeout_extension * u32::from(!self.progress.is_idle)
     }
 
     /// Counts a further copy of the shard `index`, if it is due to a repair.
@@ -304,6 +311,9 @@ impl Transfer {
         if self.progress.is_stopped {
             return None;
         }
+        let has_half = 2 * self.count_needed() <= self.layout.data_count;
+        let idle_at = has_half.then_some(self.updated_at + IDLE_DURATION);
+        self.progress.is_idle = idle_at.is_some_and(|time| time <= now);
         let timeout = self.get_timeout();
         let late = self.progress.select_late_stripes(timeout, now);
         let queried = self.progress.select_stripes(|it| it.status == Status::Queried);
@@ -321,7 +331,7 @@ impl Transfer {
         let stripes = iter_stripes(needed).map(|it| &self.progress.stripes[it]);
         let stalls_at = stripes.map(|it| self.progress.get_due_time(it)).min()? + timeout;
         if !self.is_complete() {
-            return Some(stalls_at);
+            return idle_at.filter(|time| *time > now).into_iter().chain([stalls_at]).min();
         }
         // Peers wait for shards that parity has replaced here. The payload is delivered first.
         let encodes_at = stalls_at.max(self.updated_at + timeout / 3);
