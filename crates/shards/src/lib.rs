@@ -93,6 +93,13 @@ impl ShardHeader {
         self.layout
     }
 
+    pub fn get_block_root(&self) -> Root {
+        match &self.commitment {
+            Commitment::Plain(header) => header.envelope.message.beacon_block_root,
+            Commitment::Sealed(seal) => seal.message.beacon_block_root,
+        }
+    }
+
     pub fn get_builder_index(&self) -> u64 {
         match &self.commitment {
             Commitment::Plain(header) => header.envelope.message.builder_index,

@@ -10,7 +10,7 @@ use crate::constants::{MAX_BLOCK_BYTES, MAX_PAYLOAD_BYTES};
 pub use crate::peer_id::{ParsePeerIdError, PeerId};
 use crate::share::ShareRecord;
 pub use crate::transfer_account::TransferAccount;
-use crate::{Epoch, Slot};
+use crate::{Epoch, Root, Slot};
 
 /// A gossip topic. Each message is the SSZ encoding of one container.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -320,4 +320,7 @@ pub enum NetworkEvent {
     LinkLoad(LinkLoad),
     /// The live channel gets the unverified `SignedRules` of each node that is refused for its schedule.
     SignedRules(Bytes),
+    /// The blocks whose large payloads are arriving in shards, fast enough to be complete within a slot. The live
+    /// channel gets each change.
+    ArrivingPayloads(Vec<Root>),
 }

@@ -1,7 +1,9 @@
 //! Connects the relay to the transport and the live channel.
 
 use bytes::Bytes;
-use cassowary_types::p2p::{MessageId, Offense, PeerId, Topic, TrafficClass, Verdict};
+use cassowary_types::p2p::{
+    MessageId, NetworkEvent, Offense, PeerId, Topic, TrafficClass, Verdict,
+};
 use metrics::counter;
 
 use super::{NetworkCore, RELAY_FRAME};
@@ -118,6 +120,10 @@ impl NetworkCore {
                     self.send_relay_frame(peer, class, frame)
                 }
             }
+        }
+        // It follows the payload, which would otherwise be fetched in between.
+        if let Some(roots) = self.relay.take_arriving_payloads(self.now) {
+            self.push_event(ChannelId::Live, NetworkEvent::ArrivingPayloads(roots));
         }
     }
 

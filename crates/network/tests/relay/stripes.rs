@@ -156,6 +156,25 @@ fn stripe_of_a_dead_parent_is_repaired_soon_after_a_shared_queue_has_drained() {
 }
 
 #[test]
+fn payload_counts_as_arriving_only_while_it_would_be_complete_within_a_slot() {
+    for (interval_ms, expected_count) in [(100, 0), (400, 1)] {
+        let (mut fixture, mut frames) = (create_child(), split_ciphertext());
+        fixture.accept_header(frames.remove(0));
+        fixture.run_timers();
+        assert_eq!(fixture.relay.take_arriving_payloads(fixture.now), Some(vec![Root::ZERO]));
+        let mut change_count = 0;
+        for shard in frames.into_iter().take(30) {
+            fixture.now += Duration::from_millis(interval_ms);
+            fixture.send_frame(PEERS[0], shard);
+            change_count += fixture.relay.take_arriving_payloads(fixture.now).iter().count();
+        }
+        assert_eq!(change_count, expected_count);
+        let changes = fixture.relay.take_arriving_payloads(fixture.now + Duration::from_secs(1));
+        assert_eq!(changes, (expected_count == 0).then(Vec::new));
+    }
+}
+
+#[test]
 fn slow_ciphertext_is_repaired_later_only_if_all_sources_meet_a_queue() {
     let frames = split_ciphertext();
     for (delays_ms, is_delayed) in [([200; 3], true), ([200, 200, 5], false)] {

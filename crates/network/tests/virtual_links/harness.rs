@@ -324,7 +324,7 @@ impl TestNode {
                 let request = create_request(id.0, 0, Service::History, body.len());
                 return Some(NetworkCommand::Request(OutboundRequest { peer: *peer, ..request }));
             }
-            NetworkEvent::LinkLoad(_) => return None,
+            NetworkEvent::LinkLoad(_) | NetworkEvent::ArrivingPayloads(_) => return None,
             _ => None,
         };
         self.events.push((now, event));

@@ -294,7 +294,9 @@ impl HistoryService {
                     route.pieces.tracker.handle_progress(id, received_bytes, now);
                 }
             }
-            NetworkEvent::Gossip { .. } | NetworkEvent::SignedRules(_) => {}
+            NetworkEvent::Gossip { .. }
+            | NetworkEvent::SignedRules(_)
+            | NetworkEvent::ArrivingPayloads(_) => {}
         }
     }
 

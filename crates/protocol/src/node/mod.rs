@@ -305,6 +305,7 @@ impl Node {
                 self.sync.handle_response_progress(id, received_bytes, now);
             }
             NetworkEvent::LinkLoad(_) | NetworkEvent::PeerShare { .. } => {}
+            NetworkEvent::ArrivingPayloads(roots) => self.sync.set_arriving_payloads(roots),
             NetworkEvent::SignedRules(bytes) => {
                 self.rules.handle_signed_rules(&self.importer.chain, &bytes, now);
             }

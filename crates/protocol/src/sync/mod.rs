@@ -29,7 +29,9 @@ use bytes::Bytes;
 use cassowary_history::download::Selection;
 use cassowary_storage::{DiskJob, StorageError};
 use cassowary_types::p2p::*;
-use cassowary_types::{Decode, Encode, Epoch, Head, NetworkConfig, Slot, Timestamp, get_epoch};
+use cassowary_types::{
+    Decode, Encode, Epoch, Head, NetworkConfig, Root, Slot, Timestamp, get_epoch,
+};
 
 use self::authentication::Authentication;
 use self::claims::{PeerClaims, Query};
@@ -84,6 +86,8 @@ pub(crate) struct Sync {
     has_fetched_votes: bool,
     /// At the last `poll`. A status lists such a payload as missing, so an announcement waits for it.
     has_unsynced_payload: bool,
+    /// A fetch of these would take the downlink from their shards.
+    arriving_payloads: Vec<Root>,
     /// Whether the last `poll` left work, or imported blocks that messages may wait for.
     is_poll_due: bool,
 }
@@ -112,6 +116,7 @@ impl Sync {
             head: None,
             has_fetched_votes: false,
             has_unsynced_payload: false,
+            arriving_payloads: Vec::new(),
             is_poll_due: false,
         }
     }
@@ -211,6 +216,12 @@ impl Sync {
                 }
             };
         context.commands.push(NetworkCommand::Respond { id, result: Err(refusal) });
+    }
+
+    /// See `NetworkEvent::ArrivingPayloads`.
+    pub fn set_arriving_payloads(&mut self, roots: Vec<Root>) {
+        self.arriving_payloads = roots;
+        self.fetches.invalidate_offers();
     }
 
     pub fn handle_response_finished(&mut self, id: InboundId) {
@@ -454,6 +465,7 @@ impl Sync {
         let has_backlog =
             || chain.iter_needed_payloads().nth(class.get_max_assembly_count()).is_some();
         self.fetches.get_tracker(class).scale_requests_to_rate(has_backlog, context.now);
+        let arriving = FetchRequest::Payloads(self.arriving_payloads.clone());
         let find_offer = |peer, class, max_count, reserved: &[&FetchRequest]| {
             if class == FetchClass::Votes && self.is_vote_repair_paused {
                 return Selection::Exhausted;
@@ -465,6 +477,9 @@ impl Sync {
             let queued_count = responses.map(|it| it.queue_weight).sum();
             let last_block = self.last_blocks[class as usize];
             let is_deferred = deferred_peers.contains(&peer);
+            let is_payload = matches!(class, FetchClass::HeadPayloads | FetchClass::OtherPayloads);
+            let arriving = is_payload.then_some(&arriving);
+            let reserved = &Vec::from_iter(reserved.iter().copied().chain(arriving));
             let query = Query { class, max_count, reserved, last_block, queued_count, is_deferred };
             self.claims
                 .get_mut(&peer)

@@ -103,6 +103,7 @@ impl CoreDriver {
             | NetworkEvent::ResponseProgress { .. }
             | NetworkEvent::PeerShare { .. }
             | NetworkEvent::SignedRules(_)
+            | NetworkEvent::ArrivingPayloads(_)
             | NetworkEvent::LinkLoad(_) => {}
         }
         Some(event)

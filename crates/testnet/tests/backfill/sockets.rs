@@ -51,7 +51,8 @@ async fn receive_event(channel: &mut Channel) -> NetworkEvent {
             NetworkEvent::LinkLoad(_)
             | NetworkEvent::ResponseProgress { .. }
             | NetworkEvent::PeerShare { .. }
-            | NetworkEvent::SignedRules(_) => {}
+            | NetworkEvent::SignedRules(_)
+            | NetworkEvent::ArrivingPayloads(_) => {}
             event => return event,
         }
     }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use cassowary_shards::{ShardHeader, prepare_parity_tables};
 use cassowary_types::constants::SELF_BUILD_INDEX;
 use cassowary_types::p2p::{Topic, TrafficClass};
-use cassowary_types::{Decode, SIGNED_SEAL_BYTES, SignedExecutionPayloadBid, Timestamp};
+use cassowary_types::{Decode, Root, SIGNED_SEAL_BYTES, SignedExecutionPayloadBid, Timestamp};
 
 pub(super) use self::forest::Forest;
 use self::forest::{BID_LIFETIME_SLOTS, PAYLOAD_LIFETIME_SLOTS};
@@ -39,9 +39,10 @@ const PUBLICATIONS_PER_SLOT: f64 = 6.0;
 /// The least time for which shards wait for their header before their push is cancelled.
 const MIN_HEADER_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// History uploads pause while a payload of this size arrives: until this long after its last shard, and for at most
-/// this part of a slot. Their packets would share the peers' downlinks and hosts with its shards.
-const MIN_PAUSING_PAYLOAD_BYTES: usize = 512 * 1024;
+/// Other transfers yield to a payload of this size.
+const MIN_LARGE_PAYLOAD_BYTES: usize = 512 * 1024;
+/// History uploads pause while a large payload arrives: until this long after its last shard, and for at most this
+/// part of a slot. Their packets would share the peers' downlinks and hosts with its shards.
 const HISTORY_PAUSE_DURATION: Duration = Duration::from_millis(200);
 const MAX_HISTORY_PAUSES_PER_SLOT: u32 = 5;
 
@@ -62,6 +63,8 @@ pub(super) struct Transfers {
     cancelled_pushes: BTreeMap<PeerIndex, ContentId>,
     /// The seal of the last valid key.
     revealed_id: Option<ContentId>,
+    /// The last result of `take_arriving_payloads`.
+    arriving_roots: Vec<Root>,
 }
 
 impl Transfers {
@@ -93,17 +96,36 @@ fn list_nearest_subscribers(peers: &BTreeMap<PeerIndex, Peer>) -> Vec<(PeerIndex
 }
 
 impl Relay {
-    /// Returns until when history uploads pause. See `MIN_PAUSING_PAYLOAD_BYTES`.
-    pub fn get_history_pause_end(&self) -> Option<Timestamp> {
-        let max_duration = self.config.slot_duration / MAX_HISTORY_PAUSES_PER_SLOT;
+    /// Yields the incomplete transfers of `MIN_LARGE_PAYLOAD_BYTES` or more, with the times of their headers.
+    fn iter_large_downloads(&self) -> impl Iterator<Item = (&Transfer, Timestamp)> {
         let transfers = self.transfers.entries.values();
         transfers
-            .filter(|it| it.get_header().get_layout().get_byte_count() >= MIN_PAUSING_PAYLOAD_BYTES)
-            .filter_map(|it| {
-                let max_end_time = it.get_download_start()? + max_duration;
-                Some(max_end_time.min(it.updated_at + HISTORY_PAUSE_DURATION))
-            })
-            .max()
+            .filter(|it| it.get_header().get_layout().get_byte_count() >= MIN_LARGE_PAYLOAD_BYTES)
+            .filter_map(|it| Some((it, it.get_download_start()?)))
+    }
+
+    /// Returns until when history uploads pause. See `HISTORY_PAUSE_DURATION`.
+    pub fn get_history_pause_end(&self) -> Option<Timestamp> {
+        let max_duration = self.config.slot_duration / MAX_HISTORY_PAUSES_PER_SLOT;
+        let end_times = self.iter_large_downloads().map(|(transfer, start_time)| {
+            (start_time + max_duration).min(transfer.updated_at + HISTORY_PAUSE_DURATION)
+        });
+        end_times.max()
+    }
+
+    /// Returns the roots of `NetworkEvent::ArrivingPayloads`, if they have changed. A source that trickles shards
+    /// thus delays a fetch by two heartbeats, or else completes the payload.
+    pub fn take_arriving_payloads(&mut self, now: Timestamp) -> Option<Vec<Root>> {
+        let interval = self.get_heartbeat_interval();
+        let downloads = self.iter_large_downloads().filter(|(transfer, start_time)| {
+            let duration = self.config.slot_duration.mul_f64(transfer.get_received_share());
+            now < transfer.updated_at.min(*start_time + duration) + interval
+        });
+        let roots = Vec::from_iter(downloads.map(|(it, _)| it.get_header().get_block_root()));
+        (roots != self.transfers.arriving_roots).then(|| {
+            self.transfers.arriving_roots.clone_from(&roots);
+            roots
+        })
     }
 
     /// Returns how late a shard of the transfer `id` may be at least.

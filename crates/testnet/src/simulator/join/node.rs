@@ -205,7 +205,8 @@ impl SwarmNode {
             }
             NetworkEvent::Gossip { .. }
             | NetworkEvent::PeerShare { .. }
-            | NetworkEvent::SignedRules(_) => {}
+            | NetworkEvent::SignedRules(_)
+            | NetworkEvent::ArrivingPayloads(_) => {}
         }
         Ok(())
     }

@@ -147,6 +147,11 @@ impl Transfer {
         (!self.is_complete()).then_some(self.progress.header_at)
     }
 
+    /// Returns the part of the payload that has arrived, from 0 to 1.
+    pub fn get_received_share(&self) -> f64 {
+        1.0 - self.count_needed() as f64 / self.layout.data_count.max(1) as f64
+    }
+
     fn get_pushed_stripes(&self) -> StripeMask {
         self.exchanges.values().fold(0, |stripes, exchange| stripes | exchange.pushed)
     }
