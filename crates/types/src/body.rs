@@ -48,6 +48,10 @@ pub struct BeaconBlockBody {
 }
 
 impl BeaconBlockBody {
+    pub fn has_slashing(&self) -> bool {
+        !self.proposer_slashings.is_empty() || !self.attester_slashings.is_empty()
+    }
+
     /// Returns leaf 7 of the tree, in which `operations` and then `parent_signature` nest beside the PTC votes. The
     /// shapes cannot collide: the right child of a list's root is its length, and that of a signature's is a hash.
     pub fn combine_last_leaf(&self, payload_attestations_root: Root) -> Root {

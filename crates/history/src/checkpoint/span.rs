@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cassowary_types::constants::SLOTS_PER_CHUNK;
+use cassowary_types::p2p::MAX_FINALIZED_BLOCKS_RESPONSE_BYTES;
 use cassowary_types::{
     BeaconBlock, Checkpoint, Encode, Epoch, Root, Signature, SignedBeaconBlock, Slot, TreeHash,
     get_start_slot,
@@ -28,7 +29,11 @@ pub fn encode_ancestors(
     request: AncestorsRequest,
     blocks: impl Iterator<Item = SignedBeaconBlock>,
 ) -> Option<Vec<u8>> {
-    let mut blocks = Vec::from_iter(blocks.take(SLOTS_PER_CHUNK as usize));
+    let mut byte_count = 0_usize;
+    let mut blocks = Vec::from_iter(blocks.take(SLOTS_PER_CHUNK as usize).take_while(|block| {
+        byte_count = byte_count.saturating_add(block.ssz_bytes_len());
+        byte_count <= MAX_FINALIZED_BLOCKS_RESPONSE_BYTES
+    }));
     blocks.first().filter(|block| block.message.tree_hash_root() == request.root)?;
     let later_count = blocks.partition_point(|block| block.message.slot > request.base_slot);
     blocks.truncate(later_count.saturating_add(1));
@@ -153,5 +158,28 @@ impl Span {
     pub fn find_piece(&self, request: CheckpointPieceRequest) -> Option<Bytes> {
         self.get_base().filter(|(base, _)| *base == request.checkpoint)?;
         self.pieces.get(&request.index).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cassowary_types::{AttesterSlashing, IndexedAttestation, VariableList};
+
+    use super::*;
+
+    #[test]
+    fn response_takes_only_as_many_large_ancestors_as_it_can_hold() {
+        let (mut block, (data, signature)) = (SignedBeaconBlock::default(), Default::default());
+        let attesting_indices = VariableList::new(vec![0; 16_384]).unwrap();
+        let attestation_1 = IndexedAttestation { attesting_indices, data, signature };
+        let slashing = AttesterSlashing { attestation_2: attestation_1.clone(), attestation_1 };
+        block.message.slot = 1;
+        block.message.body.attester_slashings.push(slashing).unwrap();
+        let root = block.message.tree_hash_root();
+        let request = AncestorsRequest { root, last_slot: 1, base_slot: 0, needs_signature: false };
+        let mut taken_count = 0;
+        let blocks = std::iter::repeat(block.clone()).inspect(|_| taken_count += 1);
+        let response = decompress_blocks(&encode_ancestors(request, blocks).unwrap()).unwrap();
+        assert_eq!(taken_count, response.len() / block.ssz_bytes_len() + 1);
     }
 }

@@ -199,14 +199,22 @@ impl Chain {
     ) -> Result<(), StorageError> {
         let roots = list_run(&self.store, end_root, |root| root == first_root).unwrap_or_default();
         let read_run = || {
-            let read_block = |root: &Root| Ok(self.store.read_required_record(*root)?.block);
-            let blocks = roots.iter().map(read_block).collect::<Result<Vec<_>, StorageError>>()?;
-            Ok((blocks, self.store.read_state(end_root)?))
+            let mut blocks = Vec::new();
+            for root in &roots {
+                let block = self.store.read_required_record(*root)?.block;
+                // Such a run is replayed in any case, and its slashings could take 270 MB.
+                if block.message.body.has_slashing() {
+                    return Ok(None);
+                }
+                blocks.push(block);
+            }
+            Ok(Some((blocks, self.store.read_state(end_root)?)))
         };
         let (blocks, mut end_state) = match read_run() {
-            // The replay then finds which block to drop.
-            Err(StorageError::Damaged(_)) => return Ok(()),
-            result => result?,
+            Ok(Some(run)) => run,
+            // The replay finds which damaged block to drop.
+            Ok(None) | Err(StorageError::Damaged(_)) => return Ok(()),
+            Err(error) => return Err(error),
         };
         let Some((_, start_root)) = self.store.get_slot_and_parent(first_root) else {
             return Ok(());

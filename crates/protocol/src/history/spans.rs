@@ -1,12 +1,14 @@
 //! Serves a span's blocks and base from the stores, and from what this node has downloaded for its own join.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use cassowary_history::checkpoint::{SPAN_EPOCHS, Span, encode_ancestors};
 use cassowary_history::messages::{AncestorsRequest, Bitmap, CheckpointStatus, SpanOffer};
 use cassowary_types::constants::SLOTS_PER_CHUNK;
-use cassowary_types::{Epoch, SignedBeaconBlock, Slot, get_start_slot};
+use cassowary_types::p2p::MAX_FINALIZED_BLOCKS_RESPONSE_BYTES;
+use cassowary_types::{Encode, Epoch, SignedBeaconBlock, Slot, get_start_slot};
 
 use super::jobs::JobContext;
 
@@ -41,15 +43,20 @@ impl JobContext {
         SpanOffer { status, pieces, stored_slots, unsigned_slots }
     }
 
-    /// Returns the stored finalized blocks in the end of `slots`, oldest first.
-    fn read_stored_blocks(&self, slots: Range<Slot>) -> Option<Vec<SignedBeaconBlock>> {
-        let (mut slots, mut blocks) = (self.find_stored_slots(slots), Vec::new());
+    /// Returns the stored finalized blocks in the end of `slots`, oldest first, as far as a response can hold them.
+    fn read_stored_blocks(&self, slots: Range<Slot>) -> Option<VecDeque<SignedBeaconBlock>> {
+        let (mut slots, mut blocks) = (self.find_stored_slots(slots), VecDeque::new());
+        let mut byte_count = 0;
         while !slots.is_empty() {
             let mut part = self.read_finalized_blocks(slots.start, slots.end - slots.start).ok()?;
             part.retain(|block| block.message.slot < slots.end);
             let Some(last_block) = part.last() else { break };
             slots.start = last_block.message.slot + 1;
-            blocks.append(&mut part);
+            byte_count += part.iter().map(Encode::ssz_bytes_len).sum::<usize>();
+            blocks.extend(part);
+            while byte_count > MAX_FINALIZED_BLOCKS_RESPONSE_BYTES {
+                byte_count -= blocks.pop_front()?.ssz_bytes_len();
+            }
         }
         Some(blocks)
     }

@@ -35,10 +35,7 @@ pub fn derive_stalled_blocks(
             && state.get_unrealized_justified_checkpoint() == justified
             && state.get_finalized_checkpoint() == finalized
     };
-    let has_slashing = |block: &Arc<SignedBeaconBlock>| {
-        let body = &block.message.body;
-        !body.proposer_slashings.is_empty() || !body.attester_slashings.is_empty()
-    };
+    let has_slashing = |block: &Arc<SignedBeaconBlock>| block.message.body.has_slashing();
     if !is_stalled(start) || !is_stalled(end) || blocks.iter().any(has_slashing) {
         return None;
     }

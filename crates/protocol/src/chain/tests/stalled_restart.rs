@@ -59,6 +59,27 @@ fn runs_with_exits_gaps_and_forks_need_no_replay() {
 }
 
 #[test]
+fn start_holds_no_block_of_a_run_after_its_first_slashing() {
+    const BLOCK_COUNT: usize = 160;
+    let count_disk_calls = |slashing_index| {
+        let mut builder = create_builder();
+        let mut node = Harness::new(&builder);
+        let blocks = Vec::from_iter((0..BLOCK_COUNT).map(|index| {
+            let slashing = (index == slashing_index).then(|| builder.build_attester_slashing(&[3]));
+            let attester_slashings = Vec::from_iter(slashing);
+            let options =
+                BlockOptions { attester_slashings, participation: 0.4, ..Default::default() };
+            build(&mut builder, options)
+        }));
+        import_run(&mut node, &blocks);
+        // These fill the cache of blocks.
+        node.import_batch(&build_unjustified(&mut builder, 130));
+        node.restart_after_power_loss().disk.get_call_count() as usize
+    };
+    assert!(count_disk_calls(0) + BLOCK_COUNT / 2 < count_disk_calls(BLOCK_COUNT - 1));
+}
+
+#[test]
 fn run_that_justifies_is_replayed() {
     // The first run ends before the justification of epoch 2 is realized, or after it.
     for justifying_count in [30, 33] {
