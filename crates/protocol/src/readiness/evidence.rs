@@ -1,11 +1,13 @@
 //! Counts the stake behind verified votes and presence, with the weights of the finalized state.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
+use cassowary_state::Shuffling;
 use cassowary_storage::ValidatorKey;
 use cassowary_types::constants::{PTC_SIZE, SLOTS_PER_EPOCH};
-use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot, get_epoch};
+use cassowary_types::{Checkpoint, Gwei, PositionSet, Root, Slot, get_epoch, get_start_slot};
 
 use super::StakeShare;
 use super::limits::MIN_SAMPLE_SIZE;
@@ -91,7 +93,8 @@ impl Evidence {
     ) {
         self.update_weights(chain);
         self.slots.retain(|slot, _| slots.contains(slot));
-        self.member_stakes.retain(|(slot, _), _| slots.contains(slot));
+        let epochs = get_epoch(*slots.start())..=get_epoch(*slots.end());
+        self.member_stakes.retain(|(slot, _), _| epochs.contains(&get_epoch(*slot)));
         for slot in slots {
             let signers = pools.collect_signers(slot, vote_use != VoteUse::PtcSample, |root| {
                 is_counted(chain, slot, root)
@@ -102,6 +105,21 @@ impl Evidence {
                 self.slots.insert(slot, tally);
             }
         }
+    }
+
+    /// The committees of `shuffling` must be cached. Each reads nearly every cache line of the weights, so those of the
+    /// epoch's later slots are summed at once.
+    fn load_member_stake(&mut self, chain: &Chain, shuffling: &Shuffling, slot: Slot) -> Gwei {
+        for slot in slot..get_start_slot(get_epoch(slot) + 1) {
+            let Entry::Vacant(entry) = self.member_stakes.entry((slot, shuffling.get_id())) else {
+                break;
+            };
+            entry.insert(sum_stake(
+                chain,
+                shuffling.get_committee(slot).iter().map(|it| *it as usize),
+            ));
+        }
+        self.member_stakes[&(slot, shuffling.get_id())]
     }
 
     fn tally_slot(
@@ -124,11 +142,11 @@ impl Evidence {
             // The budget refuses a committee only until the next slot, when it is counted again.
             let Ok(members) = chain.get_committee_within_budget(shuffling, slot) else { continue };
             let voters = || positions.iter().map(|position| members[position] as usize);
-            let sum_members = || sum_stake(chain, members.iter().map(|index| *index as usize));
-            let member_stake =
-                *self.member_stakes.entry((slot, shuffling.get_id())).or_insert_with(sum_members);
+            let member_stake = self.load_member_stake(chain, shuffling, slot);
+            let all_positions =
+                PositionSet::from_bytes(0, &vec![u8::MAX; members.len().div_ceil(8)]);
             let absent_positions =
-                (0..members.len()).filter(|position| !positions.contains(*position));
+                all_positions.iter_difference(positions).take_while(|it| *it < members.len());
             let stake =
                 member_stake - sum_stake(chain, absent_positions.map(|it| members[it] as usize));
             tally.signer_count += positions.count_members();
