@@ -119,7 +119,16 @@ impl Chain {
         self.states.set_current_slot(next_slot.saturating_sub(1));
         self.fork_choice.run_deferred_work();
         self.fold_if_due(0);
-        let root = self.get_duty_head(next_slot)?.root;
+        // A duty head counts and then uncounts a slot's votes, which only a fork or a new epoch needs.
+        let root = match Vec::from_iter(self.fork_choice.iter_leaves().take(2))[..] {
+            [leaf]
+                if leaf.root == self.snapshot.head.root
+                    && get_epoch(leaf.slot) == get_epoch(next_slot) =>
+            {
+                leaf.root
+            }
+            _ => self.get_duty_head(next_slot)?.root,
+        };
         // The budget spreads a long gap over several slots, and bounds the waste while syncing.
         match self.states.load(&self.tree, root, next_slot, Origin::Gossip) {
             Err(LookupError::RegenerationBudget) => {}
