@@ -52,6 +52,8 @@ pub const MAX_PACKETS_PER_WAKEUP: usize = 10;
 /// A deferrable packet is read within a slot divided by this, and within `MAX_DEFERRAL`.
 pub const MIN_READS_PER_SLOT: u32 = 40;
 pub const MAX_DEFERRAL: Duration = Duration::from_millis(300);
+/// With fewer peers, a network may be too small for other providers to repair a loss, so no acknowledgement waits.
+pub const MIN_REDUNDANT_PEER_COUNT: usize = 8;
 /// A packet is lost once this many later ones are acknowledged.
 pub const REORDERING_THRESHOLD: u32 = 3;
 /// Beyond these inbound handshakes, a dialer must first prove its address.

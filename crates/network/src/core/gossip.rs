@@ -10,7 +10,7 @@ use super::{NetworkCore, RELAY_FRAME};
 use crate::channel::ChannelId;
 use crate::peers::Observation;
 use crate::quic::{Record, Urgency};
-use crate::relay::{RelayAction, is_deferrable, is_shard_frame};
+use crate::relay::{RelayAction, is_shard_frame};
 
 impl NetworkCore {
     pub(super) fn subscribe_topic(&mut self, topic: Topic) {
@@ -45,7 +45,7 @@ impl NetworkCore {
         now: cassowary_types::Timestamp,
     ) {
         self.set_time(now);
-        self.send_relay_frame(peer, TrafficClass::Urgent, frame.encode());
+        self.send_relay_frame(peer, TrafficClass::Urgent, Urgency::Urgent, frame.encode());
     }
 
     /// Withdraws the message `id` if its sender is banned or muted, and returns whether it did.
@@ -116,8 +116,8 @@ impl NetworkCore {
                         self.transport.cancel_frames(state.connection, is_cancelled);
                     }
                 }
-                RelayAction::Send { peer, class, frame } => {
-                    self.send_relay_frame(peer, class, frame)
+                RelayAction::Send { peer, class, frame, urgency } => {
+                    self.send_relay_frame(peer, class, urgency, frame)
                 }
             }
         }
@@ -127,14 +127,19 @@ impl NetworkCore {
         }
     }
 
-    fn send_relay_frame(&mut self, peer: PeerId, class: TrafficClass, body: Bytes) {
+    fn send_relay_frame(
+        &mut self,
+        peer: PeerId,
+        class: TrafficClass,
+        urgency: Urgency,
+        body: Bytes,
+    ) {
         #[cfg(feature = "testing")]
         let Some(body) = self.frame_filter.iter().try_fold(body, |body, filter| filter(body))
         else {
             return;
         };
         if let Some(state) = self.peers.get(&peer) {
-            let urgency = if is_deferrable(&body) { Urgency::Deferrable } else { Urgency::Urgent };
             self.transport.send_frame(
                 state.connection,
                 class.into(),

@@ -54,6 +54,10 @@ pub struct Connection {
     pub has_events: bool,
     /// Of the packets that quinn has yet to send.
     pub urgency: Urgency,
+    /// Whether received packets wait for `Transport::flush_acknowledgements`, or for any sent packet.
+    pub has_delayed_acknowledgement: bool,
+    /// When `select_urgency` last made a frame urgent.
+    pub sample_requested_at: Instant,
     /// Pings to send, each in a packet of its own.
     ping_count: u32,
     /// The streams that the peer has opened, until their last record, with the result of their last read.
@@ -136,6 +140,8 @@ impl Connection {
             is_scheduled: Default::default(),
             has_events: false,
             urgency: Urgency::Deferrable,
+            has_delayed_acknowledgement: false,
+            sample_requested_at: now,
             ping_count: 0,
             readers: BTreeMap::new(),
             paused_streams: BTreeSet::new(),
@@ -162,6 +168,10 @@ impl Connection {
 
     pub fn has_paused_streams(&self) -> bool {
         !self.paused_streams.is_empty()
+    }
+
+    pub fn count_stream_frames(&self) -> u64 {
+        self.quic.stats().frame_rx.stream
     }
 
     /// Counts the QUIC frames for which quinn stores data or an event until `process_events`.
@@ -292,7 +302,7 @@ impl Connection {
         let transmit = self.address_transmit(transmit);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
         self.path.sent_packet_count += sent_count as u64;
-        self.active_at = now;
+        (self.active_at, self.has_delayed_acknowledgement) = (now, false);
         if self.reply_deadline.is_some() {
             // quinn repeats the first packet in pairs. One is enough, since most such dials reach nobody.
             _ = self.quic.poll_transmit(now, 1, &mut Vec::new());

@@ -54,6 +54,8 @@ pub struct Path {
     pub in_flight_bytes: u64,
     /// The time since which packets have been in flight and none has been acknowledged.
     pub unacknowledged_since: Option<Instant>,
+    /// Until then, the peer may delay the acknowledgement of the redundant frame that began that time.
+    pub acknowledgement_due_at: Instant,
     /// The latest queueing delay, until `Transport::measure_load` takes it.
     pub unreported_delay: Option<Duration>,
 }
@@ -77,6 +79,7 @@ impl Path {
             window: Window::new(now),
             in_flight_bytes: 0,
             unacknowledged_since: None,
+            acknowledgement_due_at: now,
             unreported_delay: None,
         }
     }
@@ -91,7 +94,9 @@ impl Path {
     /// Returns whether acknowledgements are long overdue. Filling the window of a peer that is cut off would
     /// take a slow uplink from the others for seconds.
     pub fn is_silent(&self, now: Instant) -> bool {
-        self.unacknowledged_since.is_some_and(|time| now > time + 2 * self.round_trip + MIN_SILENCE)
+        self.unacknowledged_since.is_some_and(|time| {
+            now > time.max(self.acknowledgement_due_at) + 2 * self.round_trip + MIN_SILENCE
+        })
     }
 
     /// Reports stream data or a ping, which the peer must acknowledge.

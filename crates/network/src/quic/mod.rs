@@ -1,5 +1,6 @@
 //! Frames and requests over QUIC, without I/O. See `docs/transport.md`.
 
+mod acknowledgements;
 mod buffers;
 mod config;
 mod connection;
@@ -38,6 +39,7 @@ use quinn_proto::{
     ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, StreamId,
 };
 
+use self::acknowledgements::DelayedAcknowledgements;
 use self::config::TokenClock;
 pub use self::config::{Config, Crypto, WIRE_VERSION};
 use self::connection::Connection;
@@ -95,6 +97,7 @@ pub struct Transport {
     unpaced_packets: VecDeque<(Transmit, Vec<u8>)>,
     scheduler: Scheduler,
     poller: Poller,
+    acknowledgements: DelayedAcknowledgements,
     uplink: Uplink,
     upload_cap: Option<Pacer>,
     download_cap: Option<Pacer>,
@@ -123,6 +126,7 @@ impl Transport {
             unpaced_packets: VecDeque::new(),
             scheduler: Scheduler::new(),
             poller: Poller::new(now),
+            acknowledgements: DelayedAcknowledgements::default(),
             uplink: Uplink::new(now),
             upload_cap: config.upload_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
             download_cap: config.download_mbit_s.map(|rate| Pacer::from_mbit_s(rate, now)),
@@ -143,7 +147,12 @@ impl Transport {
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         let timers = self.slots.iter().filter_map(|(_, deadline)| *deadline);
         let turn = self.select_queue().map(|(_, time)| time);
-        let others = [turn, self.get_download_deadline(), self.poller.get_deadline()];
+        let others = [
+            turn,
+            self.get_download_deadline(),
+            self.poller.get_deadline(),
+            self.acknowledgements.deadline,
+        ];
         let deadline = timers.chain(others.into_iter().flatten()).min()?;
         Some(self.origin.1 + (deadline - self.origin.0))
     }
@@ -272,6 +281,8 @@ impl Transport {
         let arrived_at = self.get_instant(arrival_time);
         let is_waking = !is_deferrable(&bytes);
         let is_inside_batch = bytes.len() == PACKET_BYTES && !is_waking;
+        let allows_delay = (!is_waking || hints::is_redundant(&bytes))
+            && self.connections.len() >= MIN_REDUNDANT_PEER_COUNT;
         self.poller.received_bytes += bytes.len();
         let times = hints::remove_hints(&mut bytes);
         let mut reply = Vec::new();
@@ -286,16 +297,27 @@ impl Transport {
                 connection.reply_deadline = None;
                 connection.polling.has_waking_packet |= is_waking;
                 connection.local_ip = connection.local_ip.or(local_ip);
+                let frame_count = connection.count_stream_frames();
                 connection.handle_packet(source, event);
                 let arrival_ticks = hints::count_ticks(arrived_at - self.origin.0);
                 connection.path.delay_meter.record_arrival(times, arrival_ticks);
                 connection.process_feedback(&mut self.uplink, arrived_at);
                 let needs_processing = connection.needs_processing();
-                // One acknowledgement after the batch's last packet is enough.
-                match is_inside_batch && connection.urgency == Urgency::Deferrable {
-                    true => self.queue_events(id),
-                    false => self.touch_connection(id),
-                };
+                let has_data = connection.count_stream_frames() > frame_count;
+                // A lost packet raises the urgency.
+                let is_idle = connection.urgency == Urgency::Deferrable;
+                if is_idle && is_inside_batch {
+                    // One acknowledgement after the batch's last packet is enough.
+                    self.queue_events(id);
+                } else if is_idle
+                    && allows_delay
+                    && connection.is_admitted
+                    && (has_data || connection.has_delayed_acknowledgement)
+                {
+                    self.delay_acknowledgement(id, arrived_at);
+                } else {
+                    self.touch_connection(id);
+                }
                 if needs_processing {
                     self.process_connection(id);
                 }
@@ -342,6 +364,7 @@ impl Transport {
 
     pub fn run_timers(&mut self) {
         self.poller.run_timer(self.now);
+        self.flush_acknowledgements();
         for index in 0..self.slots.len() {
             if let (id, Some(deadline)) = self.slots[index]
                 && deadline <= self.now
@@ -411,7 +434,9 @@ impl Transport {
     pub fn send_frame(&mut self, id: ConnectionId, queue: Queue, urgency: Urgency, record: Record) {
         self.scheduler.frame_count += 1;
         let sequence_number = self.scheduler.frame_count;
+        let (max_deferral, now) = (self.config.max_deferral, self.now);
         if let Some(connection) = self.touch_connection(id) {
+            let urgency = connection.select_urgency(urgency, max_deferral, now);
             connection.sender.push_frame(queue, record, urgency, sequence_number);
         }
     }

@@ -291,6 +291,9 @@ impl Transport {
         let poll_duration = is_long.then(|| connection.start_polled_batch(now)).flatten();
         poll_duration.inspect(|duration| self.poller.extend_polling(*duration, now));
         if byte_count > 0 {
+            if urgency == Urgency::Redundant && connection.path.unacknowledged_since.is_none() {
+                connection.path.acknowledgement_due_at = now + self.config.max_deferral;
+            }
             connection.path.expect_acknowledgement(byte_count, now);
             connection.raise_urgency(urgency);
         }
@@ -319,8 +322,7 @@ impl Transport {
         let send_ticks = hints::count_ticks(self.now - self.origin.0);
         let times =
             PacketTimes { arrival_ticks: connection.path.delay_meter.arrival_ticks, send_ticks };
-        let modes = (urgency > Urgency::Deferrable, is_polled);
-        hints::write_hints(buffer, transmit.segment_size, modes, times);
+        hints::write_hints(buffer, transmit.segment_size, (urgency, is_polled), times);
         let sent_count = buffer.len().div_ceil(transmit.segment_size);
         let wire_bytes = buffer.len() + sent_count * (WIRE_PACKET_BYTES - PACKET_BYTES);
         if urgency == Urgency::Urgent {

@@ -56,6 +56,9 @@ impl From<TrafficClass> for Queue {
 pub enum Urgency {
     /// The peer reads the packet when it next wakes.
     Deferrable,
+    /// The packet wakes the peer, which acknowledges it as late as a deferrable one. Other peers send it the same message,
+    /// which repairs a loss sooner than a retransmission.
+    Redundant,
     /// The packet wakes the peer. It may be a bare acknowledgement.
     Waking,
     /// The packet wakes the peer, whose acknowledgement is due after one round trip.

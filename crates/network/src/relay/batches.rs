@@ -11,11 +11,14 @@ use cassowary_types::Timestamp;
 use cassowary_types::p2p::{MessageId, NetworkEvent, PeerId, Topic};
 
 use super::collection::SeatVote;
-use super::peers::PeerIndex;
+use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, Frame, get_topic_mask};
-use super::{Candidate, Relay, RelayAction, RelayConfig};
+use super::{Candidate, Relay, RelayAction, RelayConfig, Urgency};
 use crate::channel::get_message_id;
-use crate::limits::MAX_BATCH_BYTES;
+use crate::limits::{MAX_BATCH_BYTES, MIN_REDUNDANT_PEER_COUNT};
+
+/// A longer message is too likely to lose a packet in each of its copies.
+const MAX_REDUNDANT_BYTES: usize = 8 * 1024;
 
 /// Topics that share a timer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +81,7 @@ impl Class {
 pub(super) struct Forwarded {
     pub id: ContentId,
     pub topic: Topic,
+    pub class: Class,
     pub body: Bytes,
     /// The peers that get it besides those that asked for the topic.
     pub seeds: Vec<PeerIndex>,
@@ -128,12 +132,16 @@ impl Relay {
     ) {
         let class = candidate.class;
         let event = self.unvalidated.insert_message(peer, topic, body, candidate, now);
+        let has_sink_delay = matches!(class, Class::Bid | Class::Aggregate);
+        let sink_delay = has_sink_delay.then(|| self.find_sink_delay(peer)).flatten();
         let batch = &mut self.batches[class as usize];
         batch.received.push(event);
-        batch.deliver_at.get_or_insert(match class.is_urgent() {
-            true => batch.next_urgent_delivery_at.max(now),
-            false => now + class.get_delay(&self.config),
-        });
+        let deadline = match sink_delay {
+            Some(delay) => now + delay,
+            None if class.is_urgent() => batch.next_urgent_delivery_at.max(now),
+            None => now + class.get_delay(&self.config),
+        };
+        batch.deliver_at = Some(batch.deliver_at.map_or(deadline, |time| time.min(deadline)));
     }
 
     /// Reverts `queue_delivery`.
@@ -156,13 +164,8 @@ impl Relay {
 
     /// Queues a valid message. An aggregate or an urgent message of this node leaves at once, and
     /// none waits longer than a subnet vote of another node.
-    pub(super) fn queue_forwarding(
-        &mut self,
-        class: Class,
-        message: Forwarded,
-        is_own: bool,
-        now: Timestamp,
-    ) {
+    pub(super) fn queue_forwarding(&mut self, message: Forwarded, is_own: bool, now: Timestamp) {
+        let class = message.class;
         let batch = &mut self.batches[class as usize];
         let delay = match is_own && (class.is_urgent() || class == Class::Aggregate) {
             true => Duration::ZERO,
@@ -220,6 +223,22 @@ impl Relay {
         }
     }
 
+    /// A seed can be a contributor, which waits for its sum.
+    fn select_urgency(&self, message: &Forwarded, index: PeerIndex, peer: &Peer) -> Urgency {
+        let can_wait = match message.class {
+            Class::Immediate | Class::PtcVote => false,
+            Class::Bid => peer.is_sink(),
+            Class::SubnetVote | Class::Aggregate | Class::Background => true,
+        };
+        if self.peers.len() < MIN_REDUNDANT_PEER_COUNT || message.body.len() > MAX_REDUNDANT_BYTES {
+            Urgency::Urgent
+        } else if can_wait && !message.seeds.contains(&index) {
+            Urgency::Deferrable
+        } else {
+            Urgency::Redundant
+        }
+    }
+
     fn forward_messages(&mut self, messages: &[Forwarded]) {
         let has_seeds = messages.iter().any(|message| !message.seeds.is_empty());
         let peers = self.peers.iter().filter(|(_, peer)| has_seeds || peer.pushed != 0);
@@ -240,10 +259,14 @@ impl Relay {
         batches.sort_by_key(|(_, peer, _)| std::cmp::Reverse(peer.get_round_trip()));
         // Most peers get the same messages, which are compressed once.
         let mut encodings: BTreeMap<Vec<ContentId>, Vec<Bytes>> = BTreeMap::new();
-        for (index, batch) in Vec::from_iter(batches.into_iter().map(|it| (it.0, it.2))) {
+        let batches = batches.into_iter().map(|(index, peer, batch)| {
+            let urgencies = batch.iter().map(|message| self.select_urgency(message, index, peer));
+            (index, urgencies.fold(Urgency::Deferrable, Urgency::max), batch)
+        });
+        for (index, urgency, batch) in Vec::from_iter(batches) {
             let entry = encodings.entry(batch.iter().map(|message| message.id).collect());
             for frame in entry.or_insert_with(|| encode_batch(&batch)) {
-                self.send_encoded_frame(index, frame.clone());
+                self.send_with_urgency(index, frame.clone(), urgency);
             }
         }
     }

@@ -12,6 +12,7 @@ mod muting;
 mod pacing;
 mod peers;
 mod repair;
+mod sinks;
 mod stripes;
 mod timeout_extension;
 mod wire;
@@ -39,11 +40,14 @@ use self::pacing::Pacing;
 pub use self::peers::RelayFailures;
 use self::peers::{Peer, PeerIndex};
 use self::repair::Repair;
+pub use self::sinks::SINK_FLAG;
+use self::sinks::get_vote_group;
 use self::stripes::{Forest, TransferFrame, Transfers};
 pub use self::stripes::{Route, RouteUpdate, ShardSet};
 use self::wire::{ContentId, FRAME_KINDS, TopicMask, get_topic_mask, get_traffic_class};
 pub use self::wire::{Frame, compute_content_id, is_deferrable, is_shard_frame};
 use crate::limits::*;
+pub use crate::quic::Urgency;
 use crate::waiting::{Unpublished, Unvalidated, is_payload};
 
 /// Peers that get a local message without having asked for its topic.
@@ -65,6 +69,7 @@ pub enum RelayAction {
         peer: PeerId,
         class: TrafficClass,
         frame: Bytes,
+        urgency: Urgency,
     },
     /// `peer` no longer needs the unsent frames for which `is_shard_frame` holds.
     DropShards {
@@ -264,9 +269,15 @@ impl Relay {
     }
 
     fn send_encoded_frame(&mut self, index: PeerIndex, frame: Bytes) {
+        self.send_with_urgency(index, frame, Urgency::Urgent);
+    }
+
+    /// A frame for which `is_deferrable` holds is so with any `urgency`.
+    fn send_with_urgency(&mut self, index: PeerIndex, frame: Bytes, urgency: Urgency) {
+        let urgency = if is_deferrable(&frame) { Urgency::Deferrable } else { urgency };
         if let Some(peer) = self.peers.get(&index) {
             let class = get_traffic_class(&frame);
-            self.actions.push_back(RelayAction::Send { peer: peer.id, class, frame });
+            self.actions.push_back(RelayAction::Send { peer: peer.id, class, frame, urgency });
         }
     }
 
@@ -329,10 +340,10 @@ impl Relay {
         let mut seeds = match (is_own, class) {
             (true, _) if is_critical => self.select_seeds(topic, usize::MAX),
             (true, _) if class.affects_head() => self.select_seeds(topic, URGENT_SEED_COUNT),
-            (true, _) => self.select_seeds(topic, SEED_COUNT),
+            (true, _) => self.select_vote_seeds(topic),
             (false, _) if is_broadcast && is_large_vote => self.select_regional_seeds(first_sender),
             (false, _) if is_broadcast && may_broadcast => self.select_seeds(topic, usize::MAX),
-            (false, _) => Vec::new(),
+            (false, _) => self.select_validator_seeds(topic, first_sender),
         };
         let lacks_majority =
             |relay: &Self| vote.as_ref().is_some_and(|it| relay.lacks_majority(it));
@@ -344,14 +355,14 @@ impl Relay {
             seeds.extend(self.record_flooded_vote(vote.clone(), now));
         }
         let (is_broadcast, is_withheld) = (is_own && may_broadcast, is_partial && !is_own);
-        let message = Forwarded { id, topic, body, seeds, is_broadcast, is_withheld };
+        let message = Forwarded { id, topic, class, body, seeds, is_broadcast, is_withheld };
         if is_withheld {
             self.withhold_vote(&message, now);
         }
         if is_partial && !lacks_majority(self) {
             self.release_votes(now);
         }
-        self.queue_forwarding(class, message, is_own, now);
+        self.queue_forwarding(message, is_own, now);
         self.queue_announcement(class, id, now);
     }
 
@@ -419,8 +430,9 @@ impl Relay {
                     && peer.received_sequence < sequence
                 {
                     peer.received_sequence = sequence;
-                    self.is_selection_due |=
-                        (peer.subscribed, peer.collector) != (subscribed, collector);
+                    self.is_selection_due |= (peer.subscribed, peer.collector)
+                        != (subscribed, collector)
+                        || (peer.pushed ^ pushed & subscribed) & get_vote_group() != 0;
                     peer.collector = collector;
                     peer.newly_pushed |= pushed & subscribed & !peer.pushed;
                     (peer.subscribed, peer.pushed) = (subscribed, pushed & subscribed);

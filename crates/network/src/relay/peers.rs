@@ -16,6 +16,7 @@ use super::Relay;
 use super::backbone::LEAF_FLAG;
 use super::collection::CollectorRoute;
 use super::muting::Muting;
+use super::sinks::{SINK_FLAG, get_vote_group};
 use super::wire::{ContentId, Frame, TopicMask, get_topic_mask};
 use crate::Direction;
 
@@ -122,10 +123,9 @@ fn get_block_group() -> TopicMask {
 /// connection, so it never waits for the block.
 fn iter_groups(subscribed: TopicMask) -> impl Iterator<Item = TopicMask> {
     use Topic::*;
-    let vote_group = [Bid, Aggregate, SyncVote, Operation].map(get_topic_mask).iter().sum();
     let subnets = (0..MAX_SUBNET_COUNT as u8).map(|subnet| get_topic_mask(SubnetVote(subnet)));
     let groups =
-        [get_block_group(), get_topic_mask(PtcVote), vote_group].into_iter().chain(subnets);
+        [get_block_group(), get_topic_mask(PtcVote), get_vote_group()].into_iter().chain(subnets);
     groups.map(move |group| group & subscribed).filter(|group| *group != 0)
 }
 
@@ -267,13 +267,14 @@ impl Relay {
     }
 
     /// Returns up to `count` random subscribers of `topic` that are not its receivers anyway, and
-    /// distant ones first: each then starts the spread in its own region.
+    /// distant ones first: each then starts the spread in its own region. Those that may be sinks come last.
     pub(super) fn select_seeds(&mut self, topic: Topic, count: usize) -> Vec<PeerIndex> {
         let (mask, is_near) = (get_topic_mask(topic), self.build_near_test());
         let peers = self.peers.iter().filter(|(_, it)| it.subscribed & !it.pushed & mask != 0);
         let mut peers: Vec<_> = peers.collect();
         peers.shuffle(&mut self.random);
-        peers.sort_by_key(|(_, peer)| is_near(peer));
+        let needs_relay = mask & get_vote_group() != 0;
+        peers.sort_by_key(|(_, peer)| (needs_relay && !peer.has_subnets(), is_near(peer)));
         peers.into_iter().take(count).map(|(index, _)| *index).collect()
     }
 
@@ -305,10 +306,13 @@ impl Relay {
                 count
             };
             // An attacker can be near and can dial in, but does not choose whom this node dials.
+            let get_sink_cost =
+                |peer: &Peer| 2 * u8::from(group & get_vote_group() != 0 && !peer.has_subnets());
             select(random_count, &|peer| {
-                Some(2 * u8::from(peer.direction == Direction::Inbound) + u8::from(is_near(peer)))
+                let direction_cost = 4 * u8::from(peer.direction == Direction::Inbound);
+                Some(direction_cost + get_sink_cost(peer) + u8::from(is_near(peer)))
             });
-            let get_near_cost = |peer: &Peer| Some(u8::from(!is_near(peer)));
+            let get_near_cost = |peer: &Peer| Some(get_sink_cost(peer) + u8::from(!is_near(peer)));
             let get_preferred_cost = |peer: &Peer| {
                 (peer.is_reconnected || peer.preferred.get_topics(now) & group != 0).then_some(0)
             };
@@ -335,12 +339,14 @@ impl Relay {
                 select(1 - preferred_count, &get_near_cost);
             }
         }
-        let slot_duration = self.config.slot_duration;
+        let (slot_duration, is_sink) = (self.config.slot_duration, self.is_sink());
         let mut frames = Vec::new();
         for (index, peer) in &mut self.peers {
             let flags = if is_leaf { LEAF_FLAG } else { 0 };
-            let subscribed = self.subscribed & !peer.muting.get_topics(now) | flags;
             let pushed = provided.get(index).copied().unwrap_or(0);
+            let flags =
+                flags | if is_sink && pushed & get_vote_group() != 0 { SINK_FLAG } else { 0 };
+            let subscribed = self.subscribed & !peer.muting.get_topics(now) | flags;
             let (sent_topics, sent_route) = peer.notified.unzip();
             let has_new_topics = peer.provided != pushed || sent_topics != Some(subscribed);
             let sent_route = sent_route.unwrap_or_default();

@@ -4,6 +4,7 @@
 mod collection;
 mod model;
 mod pacing;
+mod sinks;
 mod stripes;
 mod workload;
 
@@ -25,7 +26,7 @@ use self::workload::*;
 const NETWORK_SIZE: usize = 120;
 const VOTER_COUNT: usize = 20;
 const PAYLOAD_BYTES: usize = 200_000;
-const ALL_TOPICS: u128 = !LEAF_FLAG;
+const ALL_TOPICS: u128 = !(LEAF_FLAG | SINK_FLAG);
 
 /// Runs a slot and checks that every honest node gets the block, the payload and a PTC majority.
 fn check_slot(model: &mut Model) {

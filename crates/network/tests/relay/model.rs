@@ -37,6 +37,8 @@ pub struct Record {
     pub ptc_seats: PositionSet,
     pub sync_seats: PositionSet,
     pub aggregate_count: usize,
+    /// When each batch with aggregates was delivered.
+    pub aggregate_times: BTreeSet<Timestamp>,
     /// Received PTC votes and sync votes.
     pub seat_vote_count: usize,
     /// The topic of each imported message that the node had imported before.
@@ -181,6 +183,11 @@ impl Model {
         }
     }
 
+    pub fn subscribe_subnet(&mut self, index: usize) {
+        self.nodes[index].relay.subscribe_topic(Topic::SubnetVote(0));
+        self.schedule_input(self.now, index, Input::Timer);
+    }
+
     fn schedule_input(&mut self, time: Timestamp, index: usize, input: Input) {
         self.event_count += 1;
         self.events.insert((time, self.event_count), (index, input));
@@ -318,6 +325,7 @@ impl Model {
         if topic != Topic::Payload && !record.imported_messages.insert((topic, body.clone())) {
             record.duplicate_topics.push(topic);
         }
+        record.aggregate_times.extend((topic == Topic::Aggregate).then_some(self.now));
         let mut own_vote = None;
         match topic {
             Topic::Block => {

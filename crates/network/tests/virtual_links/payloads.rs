@@ -175,18 +175,25 @@ fn push_pauses_while_the_header_has_no_verdict() {
     );
 }
 
-/// The publisher needs 0.9 s for one copy. Three fast nodes must get each payload within `max_delay`,
-/// beside four nodes with uplinks of 1 Mbit/s.
-fn check_slow_uplinks(build_network: fn(Topology) -> TestNetwork, max_delay: Duration) {
+/// The publisher needs 0.9 s for one copy. It has three fast peers, and then four with uplinks of 1 Mbit/s.
+fn measure_beside_slow_uplinks(
+    build_network: fn(Topology) -> TestNetwork,
+    seed: u64,
+) -> Vec<Vec<Duration>> {
     let [publisher, fast, slow] = [(100.0, 20.0), (100.0, 100.0), (50.0, 1.0)]
         .map(|(down_mbit, up_mbit)| AccessLink::new(down_mbit, up_mbit, 0.0));
     let links = [publisher, fast, fast, fast, slow, slow, slow, slow];
+    let topology = match seed % 2 {
+        0 => Topology::new_regional(links, Region::Europe, seed),
+        _ => Topology::new_worldwide(links, seed),
+    };
+    measure_delays(build_network(topology), Topic::SealedPayload, 2 << 20)
+}
+
+/// The fast nodes must get each payload within `max_delay`.
+fn check_slow_uplinks(build_network: fn(Topology) -> TestNetwork, max_delay: Duration) {
     for seed in 0..6 {
-        let topology = match seed % 2 {
-            0 => Topology::new_regional(links, Region::Europe, seed),
-            _ => Topology::new_worldwide(links, seed),
-        };
-        for delays in measure_delays(build_network(topology), Topic::SealedPayload, 2 << 20) {
+        for delays in measure_beside_slow_uplinks(build_network, seed) {
             assert!(delays[..3].iter().all(|delay| *delay < max_delay), "seed {seed}: {delays:?}");
         }
     }
@@ -215,4 +222,18 @@ fn history_upload_pauses_while_a_large_payload_arrives() {
         std::mem::take(&mut network.nodes[2].downloaded_bytes)
     });
     assert!(byte_counts[1] == 0 && byte_counts[2] > 0, "{byte_counts:?}");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// It passes only while the bug shows. See `journal/bugs/F930-overestimated-uplinks-delay-fast-nodes.md`.
+    #[test]
+    fn relays_that_overestimate_their_uplinks_delay_a_distant_fast_node() {
+        let is_late = |delays: &Vec<Duration>| delays[..3].iter().any(|it| *it > SLOT_DURATION / 2);
+        let measure = |seed| measure_beside_slow_uplinks(build_trees_on_fast_links, seed);
+        assert!(
+            [31, 37, 51, 81, 87, 99, 105, 119].into_iter().flat_map(measure).any(|it| is_late(&it))
+        );
+    }
 }

@@ -202,9 +202,11 @@ fn urgent_frame_causes_one_wakeup_and_a_deferrable_frame_none() {
 
 #[test]
 fn any_lost_packet_of_a_frame_is_sent_again_and_wakes_the_receiver() {
-    for (urgency, timeout) in
-        [(Urgency::Urgent, MAX_DEFERRAL / 10), (Urgency::Deferrable, MAX_DEFERRAL * 3)]
-    {
+    for (urgency, timeout) in [
+        (Urgency::Urgent, MAX_DEFERRAL / 10),
+        (Urgency::Redundant, MAX_DEFERRAL * 3),
+        (Urgency::Deferrable, MAX_DEFERRAL * 3),
+    ] {
         for index in 0..3 {
             let mut star = Star::new();
             let [client_id, _] = star.connect_client();
@@ -379,5 +381,46 @@ mod known_issues {
         let mut star = Star::new();
         (0..200).for_each(|_| _ = star.connect_client());
         assert!(star.now >= Duration::from_secs(1), "the rate of handshakes has no limit");
+    }
+}
+
+/// The server gets enough further clients to delay its acknowledgements.
+fn connect_first_client() -> (Star, ConnectionId) {
+    let mut star = Star::new();
+    let [client_id, _] = star.connect_client();
+    (1..MIN_REDUNDANT_PEER_COUNT).for_each(|_| _ = star.connect_client());
+    (star, client_id)
+}
+
+#[test]
+fn gossip_frames_share_one_acknowledgement_without_a_retransmission() {
+    for urgency in [Urgency::Redundant, Urgency::Deferrable] {
+        let (mut star, client_id) = connect_first_client();
+        star.datagrams.clear();
+        for _ in 0..4 {
+            star.transports[1].send_frame(client_id, Queue::Vote, urgency, create_record(100));
+            star.exchange_packets(MAX_DEFERRAL / 10);
+        }
+        assert_eq!(star.events[0].len(), 4);
+        star.exchange_packets(10 * MAX_DEFERRAL);
+        let frame = (1, urgency == Urgency::Redundant);
+        assert_eq!(star.datagrams, [frame, frame, frame, frame, (0, false)]);
+    }
+}
+
+#[test]
+fn redundant_frames_keep_the_delay_of_their_connection_measured() {
+    let (mut star, client_id) = connect_first_client();
+    for _ in 0..60 {
+        star.transports[1].send_frame(
+            client_id,
+            Queue::Vote,
+            Urgency::Redundant,
+            create_record(100),
+        );
+        star.exchange_packets(Duration::from_secs(1));
+        let client = &star.transports[1];
+        assert!(client.now - client.connections[&client_id].path.sampled_at < MAX_DELAY_SAMPLE_AGE);
+        assert!(client.get_path_state(client_id).unwrap().excess_delay < MAX_DEFERRAL / 10);
     }
 }

@@ -26,6 +26,7 @@ pub use self::routes::{Route, RouteUpdate, StripeMask};
 pub use self::transfer::ShardSet;
 use self::transfer::Transfer;
 use self::tree::Trees;
+use super::Urgency;
 use super::peers::{Peer, PeerIndex};
 use super::wire::{ContentId, compute_content_id, get_topic_mask};
 use super::{Frame, Relay, RelayAction, Violation};
@@ -295,8 +296,8 @@ impl Relay {
         transfer.run_step(now, || list_nearest_subscribers(&self.peers), &mut self.random);
         for (index, frame) in std::mem::take(&mut transfer.windowed_outbox) {
             if let Some(peer) = self.peers.get(&index) {
-                let class = TrafficClass::Repair;
-                self.actions.push_back(RelayAction::Send { peer: peer.id, class, frame });
+                let (class, urgency) = (TrafficClass::Repair, Urgency::Urgent);
+                self.actions.push_back(RelayAction::Send { peer: peer.id, class, frame, urgency });
             }
         }
         for (index, frame) in std::mem::take(&mut transfer.outbox) {
