@@ -42,6 +42,8 @@ pub struct ItemDownload {
     urgency: Urgency,
     selector: Selector,
     pause: CatchUpPause,
+    /// The time of the last `poll_actions`, if that was in a pause.
+    paused_poll_time: Option<Timestamp>,
     peers: BTreeMap<PeerId, Peer>,
     next_request_id: u64,
     /// When a response was last stored or items began to be missing. `None` while none is.
@@ -76,6 +78,7 @@ impl ItemDownload {
             urgency,
             selector: Selector::new(options.order, SeedableRng::seed_from_u64(options.seed)),
             pause: CatchUpPause::default(),
+            paused_poll_time: None,
             peers: BTreeMap::new(),
             next_request_id: first_request_id.0,
             last_progress_time: None,
@@ -259,8 +262,13 @@ impl ItemDownload {
     /// Returns the end of a pause, which does not count as a stall.
     fn update_pause(&mut self, now: Timestamp) -> Option<Timestamp> {
         let end_time = self.pause.get_end_time(now);
-        if std::mem::replace(&mut self.selector.is_paused, end_time.is_some()) {
-            (self.last_progress_time, self.last_urgent_progress_time) = (None, None);
+        self.selector.is_paused = end_time.is_some();
+        if let Some(poll_time) =
+            std::mem::replace(&mut self.paused_poll_time, end_time.and(Some(now)))
+        {
+            let times =
+                self.last_progress_time.iter_mut().chain(&mut self.last_urgent_progress_time);
+            times.for_each(|time| *time = now.min(*time + now.saturating_sub(poll_time)));
             self.tracker.invalidate_offers();
         }
         end_time

@@ -143,6 +143,21 @@ fn backfill_pauses_for_live_responses_but_keeps_half_of_the_time() {
 }
 
 #[test]
+fn short_pauses_do_not_hide_a_stall() {
+    let mut missing = Inventory::default();
+    missing.insert(Item { kind: ItemKind::Records, index: 0 });
+    let mut download = create_download(&missing, Default::default());
+    let is_searching = |round: &u32| {
+        let live_response_rate = if round.is_multiple_of(15) { 100_000.0 } else { 0.0 };
+        let now = SHORT_ROUND * *round;
+        download.handle_link_load(LinkLoad { live_response_rate, ..LinkLoad::default() }, now);
+        download.poll_actions(now).iter().any(|action| matches!(action, Action::FindPeers))
+    };
+    let search_time = SHORT_ROUND * (0..100).find(is_searching).unwrap();
+    assert!(search_time > limits::SMALL_DOWNLOAD_SEARCH_DELAY);
+}
+
+#[test]
 fn item_that_a_client_needs_is_requested_during_a_pause() {
     let (mut download, item) =
         (create_download_with_many_sources(), Item { kind: ItemKind::Records, index: 7 });
