@@ -1,14 +1,20 @@
 //! Seeded sampling, and balance-weighted selection of proposers and committee seats.
 
+use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Root, ValidatorIndex};
+use cassowary_types::{Root, Slot, ValidatorIndex};
+use hashlink::LruCache;
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::Shuffling;
 use crate::column::Column;
 
 /// Validators per entry of the cumulative weight table.
 const GROUP_SIZE: usize = 32;
+/// While no weight changes, all forks, replays and a `Lookahead` share one `StakeIndex`.
+const MAX_WEIGHED_SHUFFLINGS: usize = 8;
 
 /// Separates the random streams of one epoch seed.
 #[derive(Clone, Copy)]
@@ -35,8 +41,33 @@ impl Sampler {
     }
 }
 
-/// Cumulative effective balances, in increments, at the end of each group of validators.
-pub struct StakeIndex(Vec<u64>);
+type CommitteeWeights = [u64; SLOTS_PER_EPOCH as usize];
+
+/// Sums of one list of effective balances, in increments.
+pub struct StakeIndex {
+    /// The cumulative sum at the end of each group of validators.
+    group_ends: Vec<u64>,
+    /// By a shuffling's identifier and its count of activated validators.
+    committee_weights: Mutex<LruCache<(Root, usize), CommitteeWeights>>,
+}
+
+/// Reads each chunk of `effective_balances` once, for all committees.
+fn weigh_committees(effective_balances: &Column<u16>, shuffling: &Shuffling) -> CommitteeWeights {
+    let committees = Vec::from_iter((0..SLOTS_PER_EPOCH).map(|it| shuffling.get_committee(it)));
+    let mut remaining_members = Vec::from_iter(committees.iter().map(|it| &**it));
+    let mut totals = CommitteeWeights::default();
+    let starts = (0..).step_by(Column::<u16>::CHUNK_ITEMS);
+    for (start, weights) in starts.zip(effective_balances.iter_chunks()) {
+        let weights: &[u16] = &weights;
+        for (members, total) in remaining_members.iter_mut().zip(&mut totals) {
+            let own_weights = members.iter().map_while(|it| weights.get(*it as usize - start));
+            let (count, sum) =
+                own_weights.fold((0, 0), |(count, sum), it| (count + 1, sum + u64::from(*it)));
+            (*members, *total) = (&members[count..], *total + sum);
+        }
+    }
+    totals
+}
 
 impl StakeIndex {
     pub fn new(effective_balances: &Column<u16>) -> Self {
@@ -48,7 +79,21 @@ impl StakeIndex {
                 group_ends.push(total_weight);
             }
         }
-        Self(group_ends)
+        Self { group_ends, committee_weights: LruCache::new(MAX_WEIGHED_SHUFFLINGS).into() }
+    }
+
+    /// Returns the sum over the committee of `slot` in `shuffling`.
+    pub fn get_committee_weight(
+        &self,
+        effective_balances: &Column<u16>,
+        shuffling: &Shuffling,
+        slot: Slot,
+    ) -> u64 {
+        let key = (shuffling.get_id(), shuffling.get_activated_count());
+        let cached = self.committee_weights.lock().get(&key).copied();
+        let weights = cached.unwrap_or_else(|| weigh_committees(effective_balances, shuffling));
+        self.committee_weights.lock().insert(key, weights);
+        weights[(slot % SLOTS_PER_EPOCH) as usize]
     }
 
     pub fn estimate_bytes(validator_count: usize) -> usize {
@@ -56,7 +101,7 @@ impl StakeIndex {
     }
 
     pub fn get_total_weight(&self) -> u64 {
-        self.0.last().copied().unwrap_or(0)
+        self.group_ends.last().copied().unwrap_or(0)
     }
 
     /// Selects `count` validators with replacement, in proportion to effective balance, or
@@ -74,7 +119,7 @@ impl StakeIndex {
         }
         let points: Vec<u64> = (0..count).map(|_| sampler.sample_below(total_weight)).collect();
         let find_validator = |(group, point): (usize, &u64)| {
-            let group_start = group.checked_sub(1).map_or(0, |previous| self.0[previous]);
+            let group_start = group.checked_sub(1).map_or(0, |previous| self.group_ends[previous]);
             let mut remaining_weight = (point - group_start) as i32;
             let weights = effective_balances.get_run(group * GROUP_SIZE, GROUP_SIZE);
             let offset = weights.iter().fold(0, |offset, weight| {
@@ -90,11 +135,11 @@ impl StakeIndex {
     /// so their cache misses overlap.
     fn find_groups(&self, points: &[u64]) -> Vec<usize> {
         let mut groups = vec![0; points.len()];
-        let mut candidate_count = self.0.len();
+        let mut candidate_count = self.group_ends.len();
         while candidate_count > 1 {
             let half = candidate_count / 2;
             for (group, point) in groups.iter_mut().zip(points) {
-                let is_past_half = self.0[*group + half - 1] <= *point;
+                let is_past_half = self.group_ends[*group + half - 1] <= *point;
                 *group = std::hint::select_unpredictable(is_past_half, *group + half, *group);
             }
             candidate_count -= half;

@@ -371,7 +371,7 @@ impl BeaconState {
         byte_count
     }
 
-    fn get_stake_index(&self) -> &StakeIndex {
+    pub(crate) fn get_stake_index(&self) -> &StakeIndex {
         self.stake_index.get_or_init(|| StakeIndex::new(&self.columns.effective_balances))
     }
 

@@ -6,7 +6,7 @@ use super::operations::{require, require_field};
 use super::rewards::FLAG_SHARES;
 use super::verifier::{SignatureCheck, Verifier};
 use crate::participation::{FLAG_COUNT, HEAD_FLAG, Participation, SOURCE_FLAG, TARGET_FLAG};
-use crate::{BeaconState, OperationError};
+use crate::{BeaconState, OperationError, StateError};
 
 /// The largest inclusion delay that earns the source flag: the square root of an epoch.
 const MAX_SOURCE_DELAY: u64 = 5;
@@ -40,7 +40,7 @@ pub fn check_attestation<'a>(
         return verifier.verify(&keys, domain, compute_root, signature);
     }
     let bits = (attestation.first_position as usize, attestation.aggregation_bits.as_slice());
-    verifier.verify_members(&state.registry, (members, bits), domain, compute_root, signature)
+    verifier.verify_members(&state.registry, (&committee, bits), domain, compute_root, signature)
 }
 
 /// Returns those of `signers`, which are committee positions, for whom including a vote with `data`
@@ -145,7 +145,7 @@ impl BeaconState {
             };
             let new_words = participation.add_flag(data.slot, flag, &signer_words);
             if new_words != weighed_words {
-                weight = self.sum_unslashed_weights(&committee, &new_words);
+                weight = self.weigh_members((data.slot, &committee), &new_words)?;
                 weighed_words = new_words;
             }
             self.get_flag_weights_mut(data.target.epoch)[flag] += weight;
@@ -156,6 +156,29 @@ impl BeaconState {
         }
         self.reward_vote_inclusion(weighted_shares);
         Ok(())
+    }
+
+    /// Returns the unslashed weight at `position_words` of the committee of `slot`. Each member's weight is a cache
+    /// miss, so for most of a committee it subtracts the others from the total.
+    fn weigh_members(
+        &self,
+        (slot, members): (Slot, &[ValidatorIndex]),
+        position_words: &[u64],
+    ) -> Result<u64, StateError> {
+        let count: u32 = position_words.iter().map(|word| word.count_ones()).sum();
+        if self.has_slashed_weight
+            || get_epoch(slot) != self.get_epoch()
+            || count as usize <= members.len() / 2
+        {
+            return Ok(self.sum_unslashed_weights(members, position_words));
+        }
+        let (shuffling, weights) =
+            (self.get_shuffling(self.get_epoch())?, &self.columns.effective_balances);
+        let total_weight = self.get_stake_index().get_committee_weight(weights, &shuffling, slot);
+        let other_words = Vec::from_iter(members.chunks(64).enumerate().map(|(index, members)| {
+            !position_words.get(index).unwrap_or(&0) & u64::MAX >> (64 - members.len())
+        }));
+        Ok(total_weight - self.sum_unslashed_weights(members, &other_words))
     }
 
     fn sum_unslashed_weights(&self, members: &[ValidatorIndex], position_words: &[u64]) -> u64 {

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use cassowary_types::*;
 
 use super::operations::require;
-use crate::{AggregateBatch, OperationError, Registry};
+use crate::{AggregateBatch, Committee, OperationError, Registry};
 
 /// When signatures are verified. `true` converts to `Immediate` and `false` to `Skipped`.
 #[derive(Clone, Copy)]
@@ -29,7 +29,35 @@ enum Signers {
     /// See `Verifier::verify_coverable`.
     CoverableKey(PublicKey),
     /// A committee, and positions in it. These are votes, and coverable too.
-    Members(Vec<ValidatorIndex>, PositionSet),
+    Members(Members, PositionSet),
+}
+
+/// The validators at the positions of a vote's bits.
+pub enum Members {
+    /// A copy of a slot's committee would take 4 bytes for each 32 validators.
+    Committee(Committee),
+    Seats(Vec<ValidatorIndex>),
+}
+
+impl Members {
+    fn get_indices(&self) -> &[ValidatorIndex] {
+        match self {
+            Self::Committee(committee) => committee,
+            Self::Seats(indices) => indices,
+        }
+    }
+}
+
+impl From<&Committee> for Members {
+    fn from(committee: &Committee) -> Self {
+        Self::Committee(committee.clone())
+    }
+}
+
+impl From<&[ValidatorIndex]> for Members {
+    fn from(indices: &[ValidatorIndex]) -> Self {
+        Self::Seats(indices.to_vec())
+    }
 }
 
 /// Signers, messages and signatures that have not been verified.
@@ -75,7 +103,8 @@ impl DeferredSignatures {
                     batch.add_keys(keys, *message, signature)
                 }
                 Signers::Members(members, positions) => {
-                    batch.add_aggregate(registry, (members, positions), *message, signature)
+                    let signers = (members.get_indices(), positions);
+                    batch.add_aggregate(registry, signers, *message, signature)
                 }
             };
         }
@@ -136,20 +165,23 @@ impl Verifier<'_> {
     pub fn verify_members(
         self,
         registry: &Registry,
-        (members, (first_position, bits)): (&[ValidatorIndex], (usize, &[u8])),
+        (members, (first_position, bits)): (impl Into<Members>, (usize, &[u8])),
         domain: Domain,
         compute_root: impl FnOnce() -> Root,
         signature: &Signature,
     ) -> Result<(), OperationError> {
         match self.check {
+            SignatureCheck::Skipped => Ok(()),
             SignatureCheck::Deferred(signatures) => {
                 let positions = PositionSet::from_bytes(first_position, bits);
                 let message = self.config.get_signing_root(domain, compute_root());
-                let signers = Signers::Members(members.to_vec(), positions);
+                let signers = Signers::Members(members.into(), positions);
                 signatures.borrow_mut().0.push((signers, message, *signature));
                 Ok(())
             }
-            _ => {
+            SignatureCheck::Immediate => {
+                let members = members.into();
+                let members = members.get_indices();
                 let indices = iter_set_bits(bits).map(|index| members[first_position + index]);
                 self.verify_validators(registry, indices, domain, compute_root, signature)
             }
