@@ -11,7 +11,7 @@ use super::verifier::{SignatureCheck, Verifier};
 use crate::{BeaconState, LedgerError, MAX_CACHED_SIGNATURE_COUNT, Registry};
 
 /// The proofs that one thread verifies together.
-const PROOF_BATCH_SIZE: usize = 8;
+const PROOF_BATCH_SIZE: usize = 16;
 
 /// Whether a signature is valid, by the hash of its keys, message and bytes.
 pub(crate) struct SignatureCache(Mutex<Cache<Root, bool>>);
@@ -58,7 +58,7 @@ pub(super) fn verify_possession_claims(
     let cache = &registry.caches.signatures.0;
     let verify_batch = |claims: &[PossessionClaim]| {
         let mut results = Vec::from_iter(claims.iter().map(|it| cache.lock().get(&it.id).copied()));
-        let (mut batch, mut batched_indices) = (SignatureBatch::new(scheme), Vec::new());
+        let (mut batch, mut batched_indices) = (SignatureBatch::new_uncached(scheme), Vec::new());
         for (index, PossessionClaim { set, .. }) in claims.iter().enumerate() {
             if results[index].is_none() && scheme.is_valid_key(&set.key) {
                 batch.add([&set.key], set.message, &set.signature);
