@@ -17,7 +17,7 @@ use cassowary_history::messages::{Availability, HistoryQuery, MAX_AVAILABILITY_B
 use cassowary_history::{BlocksRequest, HistoryAnchor, PayloadRequest, VerifyError};
 use cassowary_state::Anchor;
 use cassowary_storage::HistoryReader;
-use cassowary_types::constants::SLOTS_PER_EPOCH;
+use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_EPOCH};
 use cassowary_types::p2p::{AdvertisedHistory, NetworkCommand, PeerId, RequestError, RequestId};
 use cassowary_types::{Decode, Slot, Timestamp};
 
@@ -41,6 +41,8 @@ pub(super) struct Backfill {
     /// The anchor of the store, from the first write job on.
     anchor: Option<Arc<HistoryAnchor>>,
     unarchived: Option<Anchor>,
+    /// See `FinalityRate::get_archive_time`.
+    pub is_archive_delayed: bool,
     /// While it is set, `anchor` is that of its checkpoint, and its chunk is the only missing item.
     link: Option<LinkDownload>,
     unwritten: WriteBatch,
@@ -71,6 +73,7 @@ impl Backfill {
             reader,
             anchor: None,
             unarchived: None,
+            is_archive_delayed: false,
             link: None,
             unwritten: WriteBatch::default(),
             is_writing: false,
@@ -280,15 +283,26 @@ impl Backfill {
             .min()
     }
 
+    /// Each archiving rewrites the last chunk, so forward sync archives once for each chunk.
+    fn is_archive_due(&self) -> bool {
+        let stored_index = self.anchor.as_ref().map(|it| it.get_slot() / SLOTS_PER_CHUNK);
+        self.unarchived.as_ref().is_some_and(|anchor| {
+            !self.is_archive_delayed
+                || stored_index != Some(anchor.block.message.slot / SLOTS_PER_CHUNK)
+        })
+    }
+
     pub fn poll(&mut self, outbox: &mut Outbox, now: Timestamp) {
         if self.next_refresh_time <= now && self.is_refresh_needed() {
             self.refresh(outbox, now);
         }
         let is_batch_due = self.unwritten.get_due_time().is_some_and(|time| time <= now);
-        if !self.is_writing && (self.unarchived.is_some() || is_batch_due) {
+        let is_archive_due = self.is_archive_due();
+        if !self.is_writing && (is_archive_due || is_batch_due) {
             self.is_writing = true;
             let items = self.unwritten.take_items();
-            outbox.start_job(Task::Write { items, finalized: self.unarchived.take() });
+            let finalized = self.unarchived.take_if(|_| is_archive_due);
+            outbox.start_job(Task::Write { items, finalized });
         }
         self.update_next_pieces(now);
         for action in self.items.poll_actions(now) {

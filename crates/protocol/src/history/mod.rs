@@ -10,6 +10,7 @@ mod checkpoints;
 mod coverage;
 mod disk_forecast;
 mod fetcher;
+mod finality_rate;
 mod header_lookup;
 mod holder_searches;
 mod holders;
@@ -52,6 +53,7 @@ use self::backfill::Backfill;
 pub use self::coverage::build_announcement;
 pub use self::disk_forecast::DiskForecast;
 pub use self::fetcher::{Fetched, Fetcher};
+use self::finality_rate::FinalityRate;
 use self::header_lookup::HeaderLookups;
 pub use self::holder_searches::SearchPlanner;
 pub use self::holders::{Holders, MIN_ANNOUNCED_COPIES};
@@ -89,6 +91,7 @@ pub struct HistoryService {
     /// Whether a job looks for a missing snapshot, or writes one.
     is_writing_snapshot: bool,
     snapshot_planner: SnapshotPlanner,
+    finality_rate: FinalityRate,
     backfill: Backfill,
     pub fetcher: Fetcher,
     header_lookups: HeaderLookups,
@@ -121,6 +124,7 @@ impl HistoryService {
             retained_span: None,
             is_writing_snapshot: false,
             snapshot_planner: SnapshotPlanner::default(),
+            finality_rate: FinalityRate::default(),
             next_epoch_work_at: None,
             deadline: None,
         }
@@ -162,7 +166,9 @@ impl HistoryService {
         self.backfill.set_finalized(anchor.clone());
         self.shares.set_finalized(anchor.clone(), &self.context);
         (self.snapshot_planner.finalized, self.next_epoch_work_at) = (Some(anchor), None);
-        self.start_epoch_work();
+        if !self.server.states.is_syncing {
+            self.start_epoch_work();
+        }
     }
 
     /// Starts the background work that has a budget for each epoch.
@@ -174,6 +180,9 @@ impl HistoryService {
     /// Continues that work once an epoch, after a finalization has been overdue for an epoch.
     fn poll_epoch_work(&mut self, now: Timestamp) {
         let epoch_duration = self.context.config.get_slot_duration() * SLOTS_PER_EPOCH as u32;
+        if let Some(anchor) = &self.snapshot_planner.finalized {
+            self.finality_rate.record_epoch(anchor.checkpoint.epoch, epoch_duration, now);
+        }
         if now >= *self.next_epoch_work_at.get_or_insert(now + 2 * epoch_duration) {
             self.next_epoch_work_at = Some(now + epoch_duration);
             self.start_epoch_work();
@@ -403,7 +412,13 @@ impl HistoryService {
     /// Returns what to do now. Call it after each batch of inputs, and at `get_deadline`.
     pub fn poll_outputs(&mut self, now: Timestamp) -> Vec<Output> {
         self.poll_epoch_work(now);
-        self.plan_older_snapshot();
+        let sync_end_time = self.finality_rate.get_sync_end_time(now);
+        let archive_time = self.finality_rate.get_archive_time(now);
+        self.server.states.is_syncing = sync_end_time.is_some();
+        self.backfill.is_archive_delayed = archive_time.is_some();
+        if sync_end_time.is_none() {
+            self.plan_older_snapshot();
+        }
         self.poll_checkpoint_download(now);
         self.poll_link_download(now);
         self.poll_reads(now);
@@ -428,6 +443,7 @@ impl HistoryService {
             self.server.get_deadline(),
             self.reads.get_deadline(),
             self.next_epoch_work_at,
+            archive_time.or(sync_end_time),
             self.shares.get_deadline(&self.context.reader),
         ];
         self.deadline = deadlines.into_iter().flatten().min();

@@ -36,6 +36,8 @@ struct QueuedReplay {
 pub(super) struct ServedStates {
     snapshots: SnapshotStore,
     finalized: Option<Anchor>,
+    /// See `FinalityRate`.
+    pub is_syncing: bool,
     cache: CheckpointCache,
     /// Replays sweep through these epochs in ascending order, so each continues from the state of the last.
     queue: BTreeMap<Epoch, QueuedReplay>,
@@ -56,6 +58,7 @@ impl ServedStates {
         Self {
             snapshots,
             finalized,
+            is_syncing: false,
             cache,
             queue,
             last_replay_epoch: 0,
@@ -112,6 +115,9 @@ impl ServedStates {
         };
         if root != checkpoint.root {
             return Err(Refusal::InvalidRequest);
+        }
+        if self.is_syncing {
+            return Err(Refusal::Unavailable);
         }
         let base_epoch = (self.snapshots.find_base_epoch(checkpoint.epoch))
             .filter(|base_epoch| checkpoint.epoch - base_epoch <= MAX_REPLAY_EPOCHS);

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cassowary_history::messages::{CheckpointStatusRequest, HistoryQuery, HistoryRequest};
 use cassowary_protocol::history::{CheckpointError, HistoryStores, JobContext};
 use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{Anchor, BlockOptions, ChainBuilder};
@@ -12,8 +13,8 @@ use cassowary_storage::{
     MemoryDisk, SnapshotStore,
 };
 use cassowary_testnet::hostile::history::Behaviour;
-use cassowary_types::p2p::PeerId;
-use cassowary_types::{Checkpoint, Epoch, Root, get_start_slot};
+use cassowary_types::p2p::{PeerId, Refusal, Service};
+use cassowary_types::{Checkpoint, Encode, Epoch, Root, get_start_slot};
 
 use crate::fixture::{
     FIXTURE, HOLDER, KEY_SEED, LAST_EPOCH, Node, SKIPPED_EPOCH, WITHHELD_EPOCH, get_anchor,
@@ -159,6 +160,33 @@ fn joiner_serves_checkpoints_from_before_its_join_once_finality_has_advanced() {
         assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
         network.remove_node(joiner);
     }
+}
+
+#[test]
+fn syncing_node_archives_once_for_each_chunk_and_rebuilds_no_state_until_it_has_caught_up() {
+    let mut network = Network::new(1);
+    let node = network.add_joiner(200);
+    let get_archived_epoch = |network: &Network| {
+        let header = network.nodes[&node].reader.get_coverage().get_anchor_header();
+        header.unwrap().slot / get_start_slot(1)
+    };
+    let archived_epochs = Vec::from_iter((201..=210).map(|epoch| {
+        network.run_for(Duration::from_millis(200));
+        let archived_epoch = get_archived_epoch(&network);
+        network.get_node(node).finalize(epoch);
+        archived_epoch
+    }));
+    assert_eq!(archived_epochs, [200, 200, 200, 200, 200, 200, 200, 200, 208, 208]);
+    let request_replay = |network: &mut Network| {
+        let request =
+            CheckpointStatusRequest { checkpoint: get_anchor(205).checkpoint, start_replay: true };
+        let query = HistoryQuery::CheckpointStatus(request);
+        let request = HistoryRequest { max_response_bytes: 1, query };
+        network.query(node, Service::Checkpoint, request.as_ssz_bytes()).map(drop)
+    };
+    assert_eq!(request_replay(&mut network), Err(Refusal::Unavailable.into()));
+    network.run_for(Duration::from_secs(2));
+    assert_eq!((request_replay(&mut network), get_archived_epoch(&network)), (Ok(()), 210));
 }
 
 #[test]
