@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cassowary_history::checkpoint::SPAN_EPOCHS;
 use cassowary_history::messages::HistoryQuery;
+use cassowary_state::KeyCounts;
 use cassowary_storage::Disk;
 use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::Epoch;
@@ -38,6 +39,26 @@ fn holder_replays_no_checkpoint_but_the_base() {
         join_at(&mut network, epoch, epoch % 2 == 0);
         assert!(!has_used_direct_route(&network), "epoch {epoch}");
     }
+}
+
+#[test]
+fn signature_that_follows_the_state_is_checked_with_the_keys_of_that_state() {
+    let (mut network, anchor) = (Network::new(1), get_anchor(4 * SPAN_EPOCHS + 9));
+    let holder = network.add_holder();
+    // This joiner relays all of the span but the signatures.
+    join_at(&mut network, 4 * SPAN_EPOCHS + 20, false);
+    network.remove_node(holder);
+    let validators = anchor.block.message.proposer_index as usize;
+    let older_keys = anchor.state.get_registry().truncate(KeyCounts { validators, builders: 0 });
+    let (joiner, now) = (network.add_empty_node(Default::default()), network.now);
+    let service = &mut network.get_node(joiner).service;
+    service.download_checkpoint(anchor.checkpoint, Some(older_keys.unwrap().into()), now);
+    network.run_for(Duration::from_secs(10));
+    assert!(!network.checkpoints.contains_key(&joiner));
+    network.queries.clear();
+    network.add_holder();
+    assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());
+    assert!(!network.queries.iter().any(|query| matches!(query, HistoryQuery::BasePiece(_))));
 }
 
 #[test]
