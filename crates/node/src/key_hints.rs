@@ -14,7 +14,7 @@ use cassowary_state::{BeaconState, EncodedKeyHints};
 use cassowary_types::{KEY_HINT_BYTES, KEY_HINTS_FILE, SignatureScheme};
 
 use crate::NodeOptions;
-use crate::priority::{BACKGROUND_NICENESS, create_priority_hook};
+use crate::priority::{BACKGROUND_NICENESS, VERIFICATION_NICENESS, create_priority_hook};
 
 const CHUNK_BYTES: usize = size_of::<EncodedKeyHints>();
 /// The time between two saves of the hints of new validators.
@@ -58,7 +58,10 @@ pub fn start_key_hints(
     let missing_indices = load_hints(&state, &[&genesis_path, &path]);
     // One epoch of votes needs every chunk, and a first use would also compute the hints of exited validators.
     if !missing_indices.is_empty() {
-        state.compute_key_hints(&missing_indices);
+        // The global pool has the head thread's priority, and would delay the blocks of other nodes on this host.
+        let lower_priority = create_priority_hook(VERIFICATION_NICENESS);
+        let pool = rayon::ThreadPoolBuilder::new().start_handler(move |_| lower_priority()).build();
+        pool.map_err(io::Error::other)?.install(|| state.compute_key_hints(&missing_indices));
     }
     let lower_priority = create_priority_hook(BACKGROUND_NICENESS);
     let save_or_warn = move |state: &BeaconState, chunk_indices: &[usize]| {

@@ -20,6 +20,9 @@ const HEADROOM_BYTES: isize = 96 * 1024 * 1024;
 const TRIM_HEADROOM_DIVISOR: isize = 8;
 const MIN_TRIM_GROWTH_BYTES: isize = 4 * 1024 * 1024;
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// Near the budget, the next measurement is due when this growth, that of forward sync, would reach it.
+const MAX_GROWTH_BYTES_PER_SECOND: f64 = 100e6;
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(100);
 const OVER_BUDGET_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(compute_memory_limit(0, 0));
@@ -72,7 +75,8 @@ fn trim_heap_after_growth(statm: &File) {
         let free_bytes = read_free_bytes(statm);
         max_free_bytes = max_free_bytes.max(free_bytes);
         if free_bytes >= 0 {
-            std::thread::sleep(MEASUREMENT_INTERVAL);
+            let interval = Duration::from_secs_f64(free_bytes as f64 / MAX_GROWTH_BYTES_PER_SECOND);
+            std::thread::sleep(interval.clamp(MIN_MEASUREMENT_INTERVAL, MEASUREMENT_INTERVAL));
             continue;
         }
         let max_growth_bytes = (HEADROOM_BYTES + free_bytes) / TRIM_HEADROOM_DIVISOR;

@@ -130,7 +130,9 @@ impl MissingAnchor {
             return Err(ProtocolError::ConflictingCheckpoints(stored, anchor.checkpoint));
         }
         history.prepare_jump(anchor)?;
-        Ok(store.initialize(anchor)?)
+        store.initialize(anchor)?;
+        store.keep_anchor(anchor.clone());
+        Ok(())
     }
 }
 

@@ -124,9 +124,12 @@ impl Registry {
         Self::new(validators, builders, caches)
     }
 
-    /// Returns a copy that shares only the cache whose entries name their keys and not their indices.
+    /// Returns a copy that shares only the cache whose entries name their keys and not their indices. It is for
+    /// one chain, whose blocks name the committees of two epochs.
     pub(crate) fn with_private_caches(&self) -> Self {
-        let caches = Caches { signatures: self.caches.signatures.clone(), ..Caches::default() };
+        let (signatures, shufflings) =
+            (self.caches.signatures.clone(), ShufflingCache::with_capacity(2));
+        let caches = Caches { signatures, shufflings, ..Caches::default() };
         Self::new(KeyList::clone(&self.validators), self.builders.clone(), caches.into())
     }
 

@@ -27,11 +27,15 @@ type CacheKey = (Epoch, Root);
 
 impl<T> Default for ShufflingCache<T> {
     fn default() -> Self {
-        Self(LruCache::new(MAX_CACHED_SHUFFLING_COUNT).into())
+        Self::with_capacity(MAX_CACHED_SHUFFLING_COUNT)
     }
 }
 
 impl<T> ShufflingCache<T> {
+    pub(crate) fn with_capacity(shuffling_count: usize) -> Self {
+        Self(LruCache::new(shuffling_count).into())
+    }
+
     pub fn get_or_insert(&self, shuffling: &Shuffling) -> Arc<OnceLock<T>> {
         let (key, mut entries) = ((shuffling.epoch, shuffling.id), self.0.lock());
         let value = entries.get(&key).cloned().unwrap_or_default();

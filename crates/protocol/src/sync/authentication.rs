@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cassowary_state::{AuthenticatedBlock, BeaconState, COVERING_BLOCK_COUNT, Lookahead};
+use cassowary_state::{AuthenticatedBlock, COVERING_BLOCK_COUNT, Lookahead};
 use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Decode, Epoch, NetworkConfig, SignedBeaconBlock, Slot, get_epoch};
@@ -57,7 +57,7 @@ fn examine_bodies(
     mut lookahead: Lookahead,
     bodies: &[Body],
     latest_slot: Slot,
-    finalized_state: &BeaconState,
+    finalized_weights: &[u16],
     config: &NetworkConfig,
 ) -> Outcome {
     let max_slots = (lookahead.get_slot() + SLOTS_PER_EPOCH..).step_by(2);
@@ -65,7 +65,7 @@ fn examine_bodies(
         decode_block(body).filter(|block| block.message.slot <= max_slot.min(latest_slot))
     }));
     let blocks = match claims_justification(&candidates) {
-        true => lookahead.authenticate_blocks(&candidates, finalized_state, config),
+        true => lookahead.authenticate_blocks(&candidates, finalized_weights, config),
         false => Vec::new(),
     };
     let refused_count = bodies.len().min(candidates.len() + 1) - blocks.len();
@@ -112,12 +112,13 @@ impl Authentication {
             return Ok(());
         };
         let (bodies, config) = (Vec::from_iter(bodies.cloned()), chain.get_config().clone());
-        let finalized_state = chain.get_finalized_anchor().state.clone();
+        // The state itself would stay in memory while finality passes it by many epochs.
+        let finalized_weights = chain.get_finalized_anchor().state.compute_vote_increments();
         self.job_queue.add_job(move || {
             // In the global pool, the import's short tasks would wait behind all of this job's.
             let pool = rayon::ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?;
             Ok(pool.install(|| {
-                examine_bodies(lookahead.clone(), &bodies, latest_slot, &finalized_state, &config)
+                examine_bodies(lookahead.clone(), &bodies, latest_slot, &finalized_weights, &config)
             }))
         });
         Ok(())

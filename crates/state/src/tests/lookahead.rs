@@ -48,7 +48,8 @@ fn list_blocks(built: &[BuiltBlock]) -> Vec<Arc<SignedBeaconBlock>> {
 /// Returns the number of `blocks` that are authenticated with the weights of genesis.
 fn count_authenticated(builder: &ChainBuilder, blocks: &[Arc<SignedBeaconBlock>]) -> usize {
     let genesis = &builder.get_anchor().state;
-    Lookahead::new(genesis).authenticate_blocks(blocks, genesis, builder.get_config()).len()
+    let weights = genesis.compute_vote_increments();
+    Lookahead::new(genesis).authenticate_blocks(blocks, &weights, builder.get_config()).len()
 }
 
 /// Applies `forge` to the head of `builder`, whose parent has `parent_state`. Returns it with its proposer's
@@ -122,7 +123,9 @@ fn valid_chain_is_authenticated_in_parts_and_yields_its_states() {
     let (genesis, config) = (&builder.get_anchor().state, builder.get_config());
     let mut lookahead = Lookahead::new(genesis);
     let blocks = list_blocks(built);
-    let parts = blocks.chunks(40).flat_map(|it| lookahead.authenticate_blocks(it, genesis, config));
+    let weights = genesis.compute_vote_increments();
+    let parts =
+        blocks.chunks(40).flat_map(|it| lookahead.authenticate_blocks(it, &weights, config));
     let verified = apply_authenticated_blocks(genesis, &Vec::from_iter(parts), config);
     let roots = verified.iter().map(|it| it.post_state.compute_root());
     assert!(roots.eq(built.iter().map(|it| it.header.state_root)));
@@ -205,10 +208,9 @@ fn validator_counts_once_and_with_its_finalized_weight() {
     let genesis = &builder.get_anchor().state;
     let mut finalized_state = BeaconState::clone(genesis);
     finalized_state.add_validator_flags(0, crate::fields::SLASHED);
-    let mut lookahead = Lookahead::new(genesis);
-    assert!(
-        lookahead.authenticate_blocks(&blocks, &finalized_state, builder.get_config()).is_empty()
-    );
+    let (mut lookahead, weights) =
+        (Lookahead::new(genesis), finalized_state.compute_vote_increments());
+    assert!(lookahead.authenticate_blocks(&blocks, &weights, builder.get_config()).is_empty());
 }
 
 #[test]
@@ -291,7 +293,8 @@ fn wrong_state_root_is_found_by_the_import() {
     message.state_root = built[0].root;
     let signer = [message.proposer_index as ValidatorIndex];
     *signature = builder.sign(signer, Domain::for_block(message.slot), message.tree_hash_root());
-    let blocks = Lookahead::new(genesis).authenticate_blocks(&blocks, genesis, config);
+    let weights = genesis.compute_vote_increments();
+    let blocks = Lookahead::new(genesis).authenticate_blocks(&blocks, &weights, config);
     assert_eq!(blocks.len(), BLOCK_COUNT);
     assert_eq!(apply_authenticated_blocks(genesis, &blocks, config).len(), BLOCK_COUNT - 1);
 }
@@ -312,7 +315,8 @@ mod known_issues {
                 .is_err()
         );
         let genesis = &builder.get_anchor().state;
-        let covered = Lookahead::new(genesis).authenticate_blocks(&blocks, genesis, config);
+        let weights = genesis.compute_vote_increments();
+        let covered = Lookahead::new(genesis).authenticate_blocks(&blocks, &weights, config);
         assert_eq!(apply_authenticated_blocks(genesis, &covered, config).len(), BLOCK_COUNT);
     }
 }

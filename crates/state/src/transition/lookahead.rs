@@ -75,12 +75,12 @@ impl Lookahead {
     }
 
     /// Returns a prefix of the chain `blocks`, and advances to its end. It is empty if too little of the stake
-    /// in `finalized_state` has voted, and ends before any invalid signature that is not covered. The result
-    /// does not depend on the threads of the current pool.
+    /// in `finalized_weights` has voted, and ends before any invalid signature that is not covered. Those are a
+    /// finalized state's `compute_vote_increments`. The result does not depend on the threads of the current pool.
     pub fn authenticate_blocks(
         &mut self,
         blocks: &[Arc<SignedBeaconBlock>],
-        finalized_state: &BeaconState,
+        finalized_weights: &[u16],
         config: &NetworkConfig,
     ) -> Vec<AuthenticatedBlock> {
         let create_block = |block: &Arc<SignedBeaconBlock>| AuthenticatedBlock {
@@ -92,7 +92,7 @@ impl Lookahead {
         // would make a chain of invalid blocks quadratic.
         for _ in 0..2 {
             let mut lookahead = self.clone();
-            match lookahead.check_blocks(&blocks, finalized_state, config) {
+            match lookahead.check_blocks(&blocks, finalized_weights, config) {
                 Ok(()) => {
                     *self = lookahead;
                     return blocks;
@@ -107,7 +107,7 @@ impl Lookahead {
     fn check_blocks(
         &mut self,
         blocks: &[AuthenticatedBlock],
-        finalized_state: &BeaconState,
+        finalized_weights: &[u16],
         config: &NetworkConfig,
     ) -> Result<(), Failure> {
         let (scheme, invalid_index) = (config.signature_scheme, &AtomicUsize::new(usize::MAX));
@@ -147,7 +147,7 @@ impl Lookahead {
             index => Err(Failure::Invalid(index)),
         };
         check_rejections()?;
-        let covered_count = count_covered_blocks(&blocks[tail_start..], &tail, finalized_state)
+        let covered_count = count_covered_blocks(&blocks[tail_start..], &tail, finalized_weights)
             .ok_or(Failure::Uncovered)?;
         // The uncovered blocks include every attestation that was counted.
         tail.par_iter().enumerate().skip(covered_count).for_each(|(offset, votes)| {
@@ -187,11 +187,11 @@ impl Lookahead {
 }
 
 /// Returns the length of the longest prefix of the chain `blocks` that their `votes` cover, if those are valid.
-/// The unverified state only names the signers. Their weights are those of `finalized_state`.
+/// The unverified state only names the signers. Their weights are `finalized_weights`.
 fn count_covered_blocks(
     blocks: &[AuthenticatedBlock],
     votes: &[IncludedVotes],
-    finalized_state: &BeaconState,
+    finalized_weights: &[u16],
 ) -> Option<usize> {
     let roots = blocks.iter().map(|block| block.header.tree_hash_root());
     let prefix_lengths = HashMap::<Root, usize>::from_iter(roots.zip(1..));
@@ -200,12 +200,13 @@ fn count_covered_blocks(
         Some((*prefix_lengths.get(&vote.data.beacon_block_root)?, *vote, committee))
     }));
     attestations.sort_by_key(|(prefix_length, ..)| Reverse(*prefix_length));
-    let mut is_counted = vec![false; finalized_state.get_validator_count()];
-    let (mut weight, total_weight) = (0, u128::from(finalized_state.compute_total_vote_weight()));
+    let mut is_counted = vec![false; finalized_weights.len()];
+    let total_weight = finalized_weights.iter().copied().map(u64::from).sum::<u64>().max(1);
+    let mut weight = 0;
     attestations.into_iter().find_map(|(prefix_length, vote, committee)| {
         for index in vote.iter_positions().map(|position| committee[position] as usize) {
             if is_counted.get_mut(index).is_some_and(|it| !std::mem::replace(it, true)) {
-                weight += u128::from(finalized_state.get_vote_weight(index));
+                weight += u64::from(finalized_weights[index]);
             }
         }
         (3 * weight >= 2 * total_weight).then_some(prefix_length)

@@ -119,7 +119,7 @@ impl ChainStore {
         Ok(Some(Anchor { checkpoint, block, state: Arc::new(state) }))
     }
 
-    /// Lets the next `load_anchor` return `anchor`, the result of the last one, without rebuilding it.
+    /// Lets the next `load_anchor` return `anchor`, the finalized one, without rebuilding it.
     pub fn keep_anchor(&self, anchor: Anchor) {
         *self.0.kept_anchor.lock() = Some(anchor);
     }
