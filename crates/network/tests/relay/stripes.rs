@@ -175,6 +175,18 @@ fn payload_counts_as_arriving_only_while_it_would_be_complete_within_a_slot() {
 }
 
 #[test]
+fn second_payload_does_not_extend_the_pause_of_history() {
+    let mut fixture = create_child();
+    let start_time = fixture.now;
+    for expected_ms in [200, 2000, 2000] {
+        start_transfer(&mut fixture);
+        let expected = start_time + Duration::from_millis(expected_ms);
+        assert_eq!(fixture.relay.get_history_pause_end(), Some(expected));
+        fixture.now += Duration::from_millis(1900);
+    }
+}
+
+#[test]
 fn slow_ciphertext_is_repaired_later_only_if_all_sources_meet_a_queue() {
     let frames = split_ciphertext();
     for (delays_ms, is_delayed) in [([200; 3], true), ([200, 200, 5], false)] {

@@ -42,10 +42,12 @@ const MIN_HEADER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Other transfers yield to a payload of this size.
 const MIN_LARGE_PAYLOAD_BYTES: usize = 512 * 1024;
-/// History uploads pause while a large payload arrives: until this long after its last shard, and for at most this
-/// part of a slot. Their packets would share the peers' downlinks and hosts with its shards.
+/// History uploads pause while a large payload arrives, until this long after its last shard. Their packets would
+/// share the peers' downlinks and hosts with its shards.
 const HISTORY_PAUSE_DURATION: Duration = Duration::from_millis(200);
-const MAX_HISTORY_PAUSES_PER_SLOT: u32 = 5;
+/// Requesters give up a response after 3 s without progress. A pause also ends after a sixth of a slot, and the next
+/// starts half a slot later at the earliest.
+const MAX_HISTORY_PAUSE_DURATION: Duration = Duration::from_secs(2);
 
 /// A frame about the payload `id`, with its encoding.
 pub(super) struct TransferFrame {
@@ -66,6 +68,8 @@ pub(super) struct Transfers {
     revealed_id: Option<ContentId>,
     /// The last result of `take_arriving_payloads`.
     arriving_roots: Vec<Root>,
+    /// When the last pause of history uploads began.
+    pause_start_time: Option<Timestamp>,
 }
 
 impl Transfers {
@@ -107,11 +111,10 @@ impl Relay {
 
     /// Returns until when history uploads pause. See `HISTORY_PAUSE_DURATION`.
     pub fn get_history_pause_end(&self) -> Option<Timestamp> {
-        let max_duration = self.config.slot_duration / MAX_HISTORY_PAUSES_PER_SLOT;
-        let end_times = self.iter_large_downloads().map(|(transfer, start_time)| {
-            (start_time + max_duration).min(transfer.updated_at + HISTORY_PAUSE_DURATION)
-        });
-        end_times.max()
+        let max_duration = (self.config.slot_duration / 6).min(MAX_HISTORY_PAUSE_DURATION);
+        let last_time = self.iter_large_downloads().map(|(it, _)| it.updated_at).max()?;
+        let start_time = self.transfers.pause_start_time?;
+        Some((start_time + max_duration).min(last_time + HISTORY_PAUSE_DURATION))
     }
 
     /// Returns the roots of `NetworkEvent::ArrivingPayloads`, if they have changed. A source that trickles shards
@@ -187,6 +190,13 @@ impl Relay {
         }
         if !is_own {
             self.shorten_root_role(builder_index, now);
+            let (start_time, interval) =
+                (&mut self.transfers.pause_start_time, self.config.slot_duration / 2);
+            if byte_count >= MIN_LARGE_PAYLOAD_BYTES
+                && start_time.is_none_or(|time| time + interval <= now)
+            {
+                *start_time = Some(now);
+            }
         }
         while (self.transfers.entries.len() >= MAX_PAYLOAD_TRANSFERS
             || self.transfers.count_bytes() + byte_count > MAX_CACHED_PAYLOAD_BYTES)

@@ -25,12 +25,19 @@ fn report_depends_on_the_seed_and_not_on_the_threads() -> Result<()> {
 #[test]
 fn every_honest_node_gets_a_full_head_among_faulty_relays() -> Result<()> {
     for fault in ["--silent-percent 20", "--lying-percent 20", "--killed-percent 10"] {
-        let arguments = format!("--nodes 60 --payload-kib 200 --slots 2 --warm-up-slots 5 {fault}");
-        let size = run_command_line(&arguments, 2)?.sizes.remove(0);
+        let measure_size = |warm_up_slot_count: u16| -> Result<_> {
+            let arguments = format!(
+                "--nodes 60 --payload-kib 200 --slots 2 --warm-up-slots {warm_up_slot_count} {fault}"
+            );
+            Ok(run_command_line(&arguments, 2)?.sizes.remove(0))
+        };
+        let size = measure_size(2)?;
         for latency in [size.block, size.reveal_to_stored, size.reveal_to_full_head] {
             assert_eq!(latency.measured_ms.missing_count, 0, "{fault}");
             assert!(latency.measured_ms.p50 >= latency.bound_ms.p50, "{fault}: {latency:?}");
         }
+        // Until all four builders have trees, their route frames distort the count.
+        let size = measure_size(5)?;
         assert!(size.received_copies >= 0.9, "{fault}: {} copies", size.received_copies);
     }
     Ok(())
