@@ -187,6 +187,22 @@ fn second_payload_does_not_extend_the_pause_of_history() {
 }
 
 #[test]
+fn ciphertext_is_not_repaired_while_an_earlier_payload_arrives() {
+    let mut fixture = create_child();
+    let (earlier_id, shards) = start_transfer(&mut fixture);
+    fixture.now += Duration::from_millis(1);
+    fixture.accept_header(split_ciphertext().remove(0));
+    let has_request = |fixture: &mut Fixture| {
+        fixture.now += Duration::from_millis(800);
+        let mut frames = fixture.run_timers().0.into_iter();
+        frames.any(|it| matches!(it.1, Frame::RequestShards { id, .. } if id != earlier_id))
+    };
+    assert!(!has_request(&mut fixture));
+    shards.into_iter().for_each(|shard| fixture.send_frame(PEERS[0], shard));
+    assert!(has_request(&mut fixture));
+}
+
+#[test]
 fn slow_ciphertext_is_repaired_later_only_if_all_sources_meet_a_queue() {
     let frames = split_ciphertext();
     for (delays_ms, is_delayed) in [([200; 3], true), ([200, 200, 5], false)] {

@@ -117,15 +117,30 @@ impl Relay {
         Some((start_time + max_duration).min(last_time + HISTORY_PAUSE_DURATION))
     }
 
-    /// Returns the roots of `NetworkEvent::ArrivingPayloads`, if they have changed. A source that trickles shards
-    /// thus delays a fetch by two heartbeats, or else completes the payload.
-    pub fn take_arriving_payloads(&mut self, now: Timestamp) -> Option<Vec<Root>> {
-        let interval = self.get_heartbeat_interval();
-        let downloads = self.iter_large_downloads().filter(|(transfer, start_time)| {
+    /// Yields the large downloads that will be complete within a slot. A source that trickles shards thus keeps one
+    /// among them for a heartbeat, or else completes it.
+    fn iter_arriving_downloads(&self, now: Timestamp) -> impl Iterator<Item = &Transfer> {
+        let downloads = self.iter_large_downloads().filter(move |(transfer, start_time)| {
             let duration = self.config.slot_duration.mul_f64(transfer.get_received_share());
-            now < transfer.updated_at.min(*start_time + duration) + interval
+            now < transfer.updated_at.min(*start_time + duration) + self.get_heartbeat_interval()
         });
-        let roots = Vec::from_iter(downloads.map(|(it, _)| it.get_header().get_block_root()));
+        downloads.map(|(transfer, _)| transfer)
+    }
+
+    /// Returns whether the transfer `id` is a ciphertext without its key, while an earlier payload is arriving. The
+    /// head needs that one first, and a slow downlink would otherwise delay both.
+    fn is_repair_postponed(&self, id: ContentId, now: Timestamp) -> bool {
+        self.transfers.entries.get(&id).is_some_and(|transfer| {
+            let start_time = transfer.get_download_start();
+            !self.get_min_timeout(id, transfer.get_header()).is_zero()
+                && self.iter_arriving_downloads(now).any(|it| it.get_download_start() < start_time)
+        })
+    }
+
+    /// Returns the roots of `NetworkEvent::ArrivingPayloads`, if they have changed.
+    pub fn take_arriving_payloads(&mut self, now: Timestamp) -> Option<Vec<Root>> {
+        let downloads = self.iter_arriving_downloads(now);
+        let roots = Vec::from_iter(downloads.map(|it| it.get_header().get_block_root()));
         (roots != self.transfers.arriving_roots).then(|| {
             self.transfers.arriving_roots.clone_from(&roots);
             roots
@@ -298,7 +313,9 @@ impl Relay {
         now: Timestamp,
         update: impl FnOnce(&mut Transfer) -> Output,
     ) -> Option<Output> {
+        let is_repair_postponed = self.is_repair_postponed(id, now);
         let transfer = self.transfers.entries.get_mut(&id)?;
+        transfer.is_repair_postponed = is_repair_postponed;
         let holders = self.messages.get(id).into_iter().flat_map(|message| message.iter_holders());
         holders.for_each(|index| transfer.mark_header_held(index));
         transfer.set_timeout_extension(self.shard_timeout_extension);

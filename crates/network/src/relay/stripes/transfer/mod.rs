@@ -80,6 +80,8 @@ pub struct Transfer {
     /// A shard has arrived since the last cancellations.
     has_uncancelled_shards: bool,
     next_cancellation_at: Timestamp,
+    /// See `Relay::is_repair_postponed`.
+    pub is_repair_postponed: bool,
     /// When `run_step` is due.
     pub deadline: Option<Timestamp>,
     pub updated_at: Timestamp,
@@ -122,6 +124,7 @@ impl Transfer {
             redundant_since: None,
             has_uncancelled_shards: false,
             next_cancellation_at: now,
+            is_repair_postponed: false,
             deadline: Some(now),
             updated_at: now,
             outbox: Vec::new(),

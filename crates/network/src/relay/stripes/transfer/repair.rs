@@ -311,6 +311,9 @@ impl Transfer {
         if self.progress.is_stopped {
             return None;
         }
+        if self.is_repair_postponed {
+            return Some(now + MAX_TIMEOUT);
+        }
         let has_half = 2 * self.count_needed() <= self.layout.data_count;
         let idle_at = has_half.then_some(self.updated_at + IDLE_DURATION);
         self.progress.is_idle = idle_at.is_some_and(|time| time <= now);
