@@ -631,7 +631,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F740](bugs/F740-exits-end-finality.md): Permitted exits ended finality and the leak (fixed in version 3)
 - [F741](bugs/F741-exported-fence.md): An export turned a fence into a vote
 - [F747](bugs/F747-signer-beside-wrong-clocks.md): Two waiting nodes with wrong clocks stopped a signer
-- [F760](bugs/F760-slashing-evidence-delays-blocks.md): One double vote delayed an honest block by over 3 s (fixed in version 3)
+- [F760](bugs/F760-slashing-evidence-delays-blocks.md): One double vote delayed an honest block by over 3 s (fixed)
 - [F764](bugs/F764-large-blocks-exceed-memory-limit.md): Large blocks exceed the memory limit (open)
 - [F765](bugs/F765-deposit-queue-and-local-keys-exceed-memory-limit.md): A long deposit queue, and many local keys, exceeded the memory limit (fixed in version 3)
 - [F766](bugs/F766-backfill-delays-first-head.md): The backfill delays a joiner's first head by a quarter (open)
@@ -653,5 +653,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F854](bugs/F854-waiting-requests-outranked.md): A restart of the signer lost the next slot's votes
 - [F920](bugs/F920-forwarded-block-of-a-later-version.md): A proposer could make peers of an earlier release ban honest nodes
 - [F921](bugs/F921-block-has-an-old-digest.md): A flood of nonces could cost a starting node one more block
+- [F940](bugs/F940-repair-waits-for-a-drained-queue.md): A repair waited for a queue that had drained (fixed)
+- [F941](bugs/F941-ciphertext-delays-the-earlier-payload.md): A ciphertext delayed the earlier payload behind a slow downlink (fixed in part)
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
 - [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes

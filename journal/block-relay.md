@@ -69,3 +69,40 @@ At those 240 nodes, the release build with the wait takes 131 ms, which is still
 
 QUIC measures round trips, so the relay's pings are gone. A peer on the same host has the shortest round trip and needs no rule of
 its own: the test that such peers save over a third of the packets between hosts passes without one.
+
+## Large blocks
+
+[F760](bugs/F760-slashing-evidence-delays-blocks.md). In equal shares of an uplink, every copy arrives with the last. From 8 KiB on, a block or attester slashing therefore goes to one peer after another, at the uplink's
+measured rate and in random order. A node that has it tells its peers, which then skip it.
+
+| `simulate-network --nodes 300 --block-bytes 250000 --bls-delays`, four slots | p50; p99 in ms | Datagrams a slot |
+| --- | --- | --- |
+| All copies at once | 1,091; 1,610 | 1,632 |
+| In turn | 348; 803 | 1,053 |
+
+| Not built | Why |
+| --- | --- |
+| Announce, and send on request | A peer that announces first and sends nothing would cost a second each time |
+| Stripes | No signature covers a block's parts, so they could not be forwarded as they arrive |
+| The fastest peers first | Their capacity is a claim |
+
+A paced block never leaves faster than the estimate of the uplink, so blocks alone raise a low estimate only slowly. That was not measured. A provider that is skipped delivers nothing, and can be replaced if the slot has no payload.
+
+## Work beside the import
+
+Two of 18 processes with a million validators under BLS were profiled for 19 slots, on four cores of a busy machine. In a slot's first 250 ms, the head thread of a follower ran for 7 to 10 ms, and that of a validator's node for 14 to 21.
+The network thread ran for 8 ms on the follower, partly for the link emulation.
+
+| Head thread, ms | Follower | With 1/22 of the stake | Now |
+| --- | --- | --- | --- |
+| The proposer's signature and the RANDAO reveal | 1.8 | 1.7 | |
+| The state transition and its signatures | 0.7 to 1.6 | 1.3 | |
+| Fork choice adds the block | 0.2 to 1.2 | 1.0 | |
+| Hashing the reveal's messages to the curve | 0.6 | 0.5 | When the seal arrives |
+| Signing and pooling the votes | | About 5 | After 250 ms |
+| The duty head at the start of the slot | | 2.3 | |
+
+The last three follow the node's own import or precede the block, but other nodes of its host import at that time. So under BLS, the votes for another node's block wait for a 48th of the slot, as a ciphertext does.
+With the stand-in scheme they do not: signing is nearly free there, and 13 tests of readiness that step in whole seconds would have needed other expectations. Neither change was timed by itself.
+
+What stands in the way is the rest: about 4 ms for each node, half of it one pairing check, times the five nodes of a core, times the slowdown of the worst hosts. Freeing a shuffling takes 4 ms more in the slot of finality, and is still there.

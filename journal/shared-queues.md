@@ -45,3 +45,27 @@ One honest source with a short queue refutes it. Until the key is out, a parent 
 
 The queue itself. A slot with such a payload has 1,740 datagrams each way for a node, which take the model's slowest machine 2.3 s of the 2.7 before the reveal. A payload of 10 MiB would take it over 10 s, so hosts with 40 nodes cannot show
 the target of 1 s. Only larger packets or fewer nodes on a host would change that.
+
+## After a kill, and beside history
+
+In the second run, payloads of 2 MB at the join's peak were stored after 1.1 s at the median and 5.1 s at the p99. With shared cores, `simulate-network` shows two separate causes. Cells are reveal to stored, p50; p99 in ms, of two slots with 1,100 KiB
+on machines of 40 nodes and 8 cores. The model has no history traffic, so 70,000 datagrams a second stand for a machine whose two joiners take the rest.
+
+| 320 nodes | No fault | A tenth killed |
+| --- | --- | --- |
+| 120,000 datagrams a second | 127; 256 | 125; **3,384** |
+| 70,000 | **1,266**; 2,358 | 3,608; 8,218 |
+
+**The p99** is [F940](bugs/F940-repair-waits-for-a-drained-queue.md): the lag outlived its queue. A transfer that has half of its shards and gets none for a while now drops its allowances.
+
+| 240 nodes; that time | 120,000, a tenth killed | 70,000, no fault |
+| --- | --- | --- |
+| Before | 83; 3,949 | 1,450; 2,169 |
+| 250 ms | 75; 157 | 1,065; 3,814 |
+| **400 ms** | 76; 200 | 1,131; 2,130 |
+| 400 ms, with 70% of the shards | 79; 587 | 1,118; 2,110 |
+
+**The median** is the queue itself. Every node now pauses its history uploads while a payload of 512 KiB or more arrives, for at most 2 s. Old reads and checkpoint pieces wait as long. The gain is inferred from the two rates above, and not measured.
+
+**What failed.** A node receives about 640 datagrams of under 100 bytes in such a slot, beside 910 full ones. Sending each shard in one batch, or acknowledging it only when it is complete, changed neither count, so most have another cause. It was not found.
+The CPU time for each byte was not reduced.

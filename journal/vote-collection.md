@@ -135,3 +135,42 @@ The first two rows took 2,500 CPU s and 34 GiB, so the last two were not run at 
 
 Six processes on loopback still miss their 7 ms. In three alternating runs on 4 cores, with 300,000 validators and slots of 4 s, the median full head took 11.4, 10.6 and 12.0 ms, against 13.0, 11.8 and 11.5 before, which is within the noise.
 The guess that the collector and the batch timer cost several ms there was wrong. That path was not traced again; [vote-jobs.md](vote-jobs.md#reveal-to-full-head) has the last trace and the floor.
+
+## A backbone for the sums
+
+At 10,000 processes the full head still waited 264 ms for the PTC. A single flood is cheap there: a relay checks a block in 2.4 ms. But every node checked and forwarded about eight sums before the majority,
+which is some 25 ms of CPU time for each of a host's 40 nodes. Late sums then made voters time out and flood their own votes.
+
+A fixed factor for each check cannot show that, so `simulate-network --cores-per-machine` lets the nodes of a machine wait for each other's work. With `--nodes 1600 --payload-kib 8 --bls-delays --nodes-per-machine 40
+--cores-per-machine 8 --cpu-slowdown 3`, the earlier design has the figures of the real run, which were 360; 501. The factor 3 was chosen for that agreement, and 2 gives 244; 330 at 1,000 nodes.
+
+**Decision.** A fifth of the nodes, and three quarters of those with a fast uplink, form a *backbone*, which exchanges the sums as before. The others are *leaves*. Their providers withhold the sums until they have the majority, or for 250 ms,
+so a leaf gets one frame from each and checks one batch. Nothing is forwarded unverified. The role is a bit of the subscriptions that release 0.6.0 ignores, so its nodes count as backbone.
+
+Each row is two slots of one run, in which the variants followed each other. Repeats differ by 5 ms with a backbone, and by 25 without.
+
+| Variant | Full head, p50; p99 in ms | PTC and sync votes verified | Datagrams a slot |
+| --- | --- | --- | --- |
+| Before, twice | 401; 531 and 382; 504 | 75, 67 | 360, 343 |
+| Only collectors with fast uplinks | 386; 504 | 71 | 356 |
+| The backbone, with those collectors, twice | 269; 343 and 264; 339 | 25, 21 | 272, 270 |
+| That, with a window of 43 ms instead of 30 (**40 is chosen**) | 262; 320 | 17 | 260 |
+| A window of 20 ms | 277; 363 | 26 | 278 |
+| A sum leaves at 48 seats instead of 128 | 263; 338 | 26 | 272 |
+| A sum of 12 seats is large | 273; 356 | 33 | 284 |
+| The second hop goes to all backbone peers | 269; 341 | 23 | 273 |
+| 9 backbone providers instead of 5 | 271; 350 | 21 | 284 |
+| A leaf has 3 backbone providers instead of 2 | 272; 347 | 21 | 276 |
+| 8%; 35% of the slower nodes are in the backbone | 267; 337 and 287; 372 | 22, 27 | 265, 287 |
+| A collector does not send to all backbone peers | 271; 347 | 21 | 268 |
+
+The guess was that further paths would help once the load had fallen. None did: less work beats a shorter path. Collectors with fast uplinks gain nothing measurable here, and are kept for the [earlier result](#large-votes).
+
+| Not built | Why |
+| --- | --- |
+| Forwarding before the check | It saves checks but no packet, and one forgery would switch it off everywhere |
+| The same only on the way to the collector | Those checks wait for no core, so it saves about 5 ms, for a frame whose sender cannot be banned |
+| One sum of the majority in place of its parts | Each backbone node would make another, and overlapping sums cannot be merged in a block |
+
+**Cost.** Anyone can claim to be in the backbone, and two of a leaf's four providers follow that claim. If a fifth of the relays are faulty and all claim it, 1.2% of the leaves have no honest provider by calculation,
+against 0.16% before. They depend on announcements, about 2 s late, until they have replaced the silent providers. Without a majority, each leaf on a vote's path adds up to 250 ms.
