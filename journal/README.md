@@ -84,6 +84,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [quic](quic.md): QUIC in place of TCP
 - [uplink](uplink.md): Finding the uplink's rate
 - [wakeups](wakeups.md): Packets that wake nobody
+- [follower-cost](follower-cost.md): A follower's CPU time at the production load, and our own curve arithmetic as the path not taken
 - [peers](peers.md): One record for each peer
 - [block-relay](block-relay.md): Blocks and keys on home links
 - [stripes](stripes.md): Striped and sealed payloads
@@ -653,6 +654,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F854](bugs/F854-waiting-requests-outranked.md): A restart of the signer lost the next slot's votes
 - [F920](bugs/F920-forwarded-block-of-a-later-version.md): A proposer could make peers of an earlier release ban honest nodes
 - [F921](bugs/F921-block-has-an-old-digest.md): A flood of nonces could cost a starting node one more block
+- [F930](bugs/F930-overestimated-uplinks-delay-fast-nodes.md): Relays that overestimate their uplinks delay a fast node by slots (open)
 - [F940](bugs/F940-repair-waits-for-a-drained-queue.md): A repair waited for a queue that had drained (fixed)
 - [F941](bugs/F941-ciphertext-delays-the-earlier-payload.md): A ciphertext delayed the earlier payload behind a slow downlink (fixed in part)
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
