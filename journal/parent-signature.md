@@ -36,3 +36,25 @@ a slot's votes can evict the entry, and a batch of forward sync has not verified
 A block grows by 96 bytes on gossip and in the chain's log. A chunk's row implies the field from the row before, so history grows by 96 bytes for 32 blocks.
 
 A builder of release 0.6.0 cannot decode such a block, and would pay for a payload that it never reveals. From version 3 on, nodes refuse its bids by their headers.
+
+## Measured
+
+Two joiners on home links fetch 49,152 blocks of 300,000 validators and the last 8,192 payloads from three holders, under BLS with slots of 6 s. All eight processes share four reserved cores.
+The share's bandwidth bound is 7.1 s, and omits the checkpoint. Each pair of rows ran alternately, three times, and each range has the six joiners.
+
+| Build; chain version | A joiner's CPU s | Of those, history workers | Start to head, s | Start to the share, s |
+| --- | --- | --- | --- | --- |
+| One development build; 2 | 25.7 to 27.8 | 23.2 to 24.6 | 2.1 to 4.1 | 13.0 to 15.5 |
+| The same; 3 | 6.5 to 7.1 | 3.5 to 3.8 | 2.3 to 4.6 | 12.0 to 14.0 |
+| Release 0.6.0; 2 | 27.1 to 28.3 | 24.3 to 25.2 | 2.1 to 4.1 | 12.0 to 15.2 |
+| A later release build, with the changes to joining; 3 | 5.7 to 6.9 | 3.3 to 3.8 | 6.9 to 8.4 | 16.2 to 18.7 |
+
+The field by itself saves three quarters of the CPU time. The last build's joiners waited about one more slot for their heads, which the same field did not cause in the second row.
+
+**The target of 1.3 bounds is missed:** the second row takes 1.7 to 2.0. I expected the time to fall with the CPU time, but two joiners do not saturate four cores. From the head to the share takes about 9.5 s, or 1.3 bounds,
+and the rest is the checkpoint. `scenarios/links/home-join.toml`, where 20 joiners saturated 32 cores, was not run again.
+
+## What remains
+
+In a profile of the second row, BLS arithmetic is still about half of a joiner's time. The history workers' part is the envelopes' signatures, which no root covers either: about 0.35 ms for each of 8,192 payloads, with one pairing for each builder in a batch.
+A child could repeat that signature too, but payloads verify against the records, before and without their blocks.
