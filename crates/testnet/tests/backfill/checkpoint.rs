@@ -176,7 +176,7 @@ fn syncing_node_archives_once_for_each_chunk_and_rebuilds_no_state_until_it_has_
         network.get_node(node).finalize(epoch);
         archived_epoch
     }));
-    assert_eq!(archived_epochs, [200, 200, 200, 200, 200, 200, 200, 200, 208, 208]);
+    assert_eq!(archived_epochs, [200, 201, 201, 201, 201, 201, 201, 201, 208, 208]);
     let request_replay = |network: &mut Network| {
         let request =
             CheckpointStatusRequest { checkpoint: get_anchor(205).checkpoint, start_replay: true };
