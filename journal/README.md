@@ -71,6 +71,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [shares](shares.md): Shares: when a default may delete
 - [table-or-redb](table-or-redb.md): The chain store's table, or `redb`
 - [checkpoint-spans](checkpoint-spans.md): Joiners share a base state
+- [joiner-cost](joiner-cost.md): A joiner's CPU time and memory at the production load
 
 ## Network and node
 
@@ -561,7 +562,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F680](bugs/F680-verify-deletes-blocks-after-an-upgrade.md): `history verify` deleted every block since an upgrade (fixed)
 - [F681](bugs/F681-joiner-bans-sources-of-a-late-signature.md): A joiner banned every source of its checkpoint's signature (fixed)
 - [F682](bugs/F682-signer-drops-delayed-sync-votes.md): A new signer dropped half of its sync votes beside self-built payloads (fixed)
-- [F683](bugs/F683-joiner-exceeds-its-memory-limit.md): A joiner exceeds its memory limit (open)
+- [F683](bugs/F683-joiner-exceeds-its-memory-limit.md): A joiner exceeded its memory limit (fixed)
 - [F710](bugs/F710-share-complete-after-key-import.md): `share_complete` ignored imported keys until the next finalization (fixed)
 - [F711](bugs/F711-share-complete-before-sync.md): A node that had not caught up reported `share_complete` (fixed)
 - [F714](bugs/F714-disk-status-freezes-without-finality.md): The disk was neither measured nor scrubbed while finality stalled (fixed)
@@ -635,7 +636,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F760](bugs/F760-slashing-evidence-delays-blocks.md): One double vote delayed an honest block by over 3 s (fixed)
 - [F764](bugs/F764-large-blocks-exceed-memory-limit.md): Large blocks exceed the memory limit (open)
 - [F765](bugs/F765-deposit-queue-and-local-keys-exceed-memory-limit.md): A long deposit queue, and many local keys, exceeded the memory limit (fixed in version 3)
-- [F766](bugs/F766-backfill-delays-first-head.md): The backfill delays a joiner's first head by a quarter (open)
+- [F766](bugs/F766-backfill-delays-first-head.md): The backfill delayed a joiner's first head by a quarter (fixed)
 - [F767](bugs/F767-flood-peer-sums-with-the-stand-in.md): The test flooder is banned under BLS (open)
 - [F773 and F715](bugs/F773-keys-directory-checks.md): Commands skipped the checks of the keys directory, and migrated it
 - [F774](bugs/F774-wrong-status-codes.md): Three wrong answers about what a client should do (fixed in part)
@@ -652,6 +653,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F852](bugs/F852-exported-key-moved-twice.md): A key that had moved without `--remove` moved again
 - [F853](bugs/F853-refused-import-forgot-lost-keys.md): A refused import made a directory forget its lost keys
 - [F854](bugs/F854-waiting-requests-outranked.md): A restart of the signer lost the next slot's votes
+- [F910](bugs/F910-started-holder-refuses-checkpoints.md): A holder that had just started refused checkpoints (fixed)
 - [F920](bugs/F920-forwarded-block-of-a-later-version.md): A proposer could make peers of an earlier release ban honest nodes
 - [F921](bugs/F921-block-has-an-old-digest.md): A flood of nonces could cost a starting node one more block
 - [F930](bugs/F930-overestimated-uplinks-delay-fast-nodes.md): Relays that overestimate their uplinks delay a fast node by slots (open)
