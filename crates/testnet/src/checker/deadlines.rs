@@ -98,6 +98,13 @@ impl<'a> TransferRates<'a> {
         let transfer_ms = TRANSFER_TIME_FACTOR * byte_count / self.compute_download_rate(process);
         self.plan.scenario.get_settling_slots(transfer_ms)
     }
+
+    /// Returns the run slot by which `process` must reach `milestone` after its start and all its faults.
+    pub fn compute_last_deadline(&self, process: &ProcessPlan, milestone: Milestone) -> f64 {
+        let faults = self.plan.iter_disturbances(process);
+        let slot = faults.map(|fault| fault.slots.end).fold(process.start_slot, f64::max);
+        slot + self.compute_settling_slots(process, milestone, slot)
+    }
 }
 
 /// Returns the mean size of a slot's payload on the wire.

@@ -154,12 +154,9 @@ impl<'a> Analysis<'a> {
     fn iter_settled_nodes(&self, milestone: Milestone) -> impl Iterator<Item = &'a ProcessPlan> {
         let plan = self.run.plan;
         plan.processes.iter().filter(move |process| {
-            let faults = plan.iter_disturbances(process);
-            let slot = faults.map(|fault| fault.slots.end).fold(process.start_slot, f64::max);
             self.ends[process.host_index].count_slots(self.run) == plan.scenario.slots
                 && process.is_honest_node()
-                && slot + self.rates.compute_settling_slots(process, milestone, slot)
-                    <= self.slot_count as f64
+                && self.rates.compute_last_deadline(process, milestone) <= self.slot_count as f64
         })
     }
 }

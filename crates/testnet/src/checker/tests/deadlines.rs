@@ -1,7 +1,8 @@
 //! A joiner's deadlines follow its bytes and the rates of the links.
 
 use super::*;
-use crate::devnet::scenario::Scenario;
+use crate::checker::deadlines::{Milestone, TransferRates};
+use crate::devnet::scenario::{Role, Scenario};
 
 /// 100 Mbit/s are 12.5 MB in each slot of the fixture.
 fn create_fixture(configure: impl FnOnce(&mut Scenario)) -> Fixture {
@@ -58,4 +59,15 @@ fn backfill_is_due_only_if_the_link_can_carry_it_and_the_head_is_due_anyway() {
     fixture.assert_passes();
     fixture.add(JOINER, 63.9, Observation::Unreachable);
     fixture.assert_violates(Promise::Progress, "joiner-0 reported no head at the end");
+}
+
+#[test]
+fn every_joiner_of_the_production_run_is_due_before_its_end() {
+    let text = include_str!("../../../../../scenarios/production/full.toml");
+    let hosts = Vec::from_iter((0..250).map(|index| format!("host-{index}")));
+    let plan = Plan::new(toml::from_str(text).unwrap(), hosts, 9000).unwrap();
+    let rates = TransferRates::beside_live_payloads(&plan);
+    let joiners = plan.processes.iter().filter(|process| process.role == Role::Joiner);
+    let deadlines = joiners.map(|it| rates.compute_last_deadline(it, Milestone::CompleteHistory));
+    assert_eq!(deadlines.filter(|slot| *slot <= plan.scenario.slots as f64).count(), 500);
 }

@@ -208,7 +208,9 @@ impl Scenario {
     /// Returns the undisturbed time in which a node must catch up and backfill, if its transfers may
     /// take `transfer_ms`. Verification runs beside them.
     pub fn get_settling_slots(&self, transfer_ms: f64) -> f64 {
-        let verification_ms = (self.history_slots / 2 + self.validators as u64 / 200) as f64;
+        let block_slots = self.history_block_slots.unwrap_or(u64::MAX).min(self.history_slots);
+        let history_ms = block_slots / 2 + (self.history_slots - block_slots) / 10;
+        let verification_ms = (history_ms + self.validators as u64 / 200) as f64;
         (10_000.0 + verification_ms.max(transfer_ms)) / self.slot_ms as f64 + 2.0
     }
 
