@@ -172,5 +172,17 @@ The guess was that further paths would help once the load had fallen. None did: 
 | The same only on the way to the collector | Those checks wait for no core, so it saves about 5 ms, for a frame whose sender cannot be banned |
 | One sum of the majority in place of its parts | Each backbone node would make another, and overlapping sums cannot be merged in a block |
 
+Cells below are the full head's p50; p99 in ms. The runs on processes also have the release's other changes, so they do not show this one by itself.
+
+| Run | Before | After |
+| --- | --- | --- |
+| 800 virtual nodes on those machines, 91 KiB, three slots, seeds 1 to 3 | 258; 368, 336; 438, 318; 420 | 181; 251, 246; 311, 244; 328 |
+| 120 virtual nodes with a core each, 8 KiB, 16 slots, seeds 1 to 3 | 150; 173, 143; 213, 136; 210 | 158; 185, 145; 207, 132; 206 |
+| 100 processes on 4 cores, 16,384 validators, six slots, one pair | 332; 589 | 263; 336 |
+| About 500 processes on a cluster, steady, one run each on other hosts and histories | 217; 278 | 197; 261 |
+
+On the cluster, the wait for the PTC fell only from 137 to 119 ms. A network of that size has few sums and hops, and its hosts were not saturated. The model was not run at 10,000 nodes.
+In one run of 36 processes, half of them release 0.6.0, no check failed, and the full head took 132; 167.
+
 **Cost.** Anyone can claim to be in the backbone, and two of a leaf's four providers follow that claim. If a fifth of the relays are faulty and all claim it, 1.2% of the leaves have no honest provider by calculation,
 against 0.16% before. They depend on announcements, about 2 s late, until they have replaced the silent providers. Without a majority, each leaf on a vote's path adds up to 250 ms.
