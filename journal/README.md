@@ -43,6 +43,7 @@ Its figures are those of the code at the time. [performance.md](../docs/performa
 - [engine](engine.md): The connector to an execution client
 - [false-invalid](false-invalid.md): A false `INVALID` and finality
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes at the production load
+- [pushing-the-limits](pushing-the-limits.md): Pushing one machine until it breaks
 - [flood-cost](flood-cost.md): The CPU time of floods
 - [hand-written-parts](hand-written-parts.md): Hand-written parts that crates have replaced
 - [epoch-transition](epoch-transition.md): The epoch transition with compressed balances
@@ -634,10 +635,10 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F741](bugs/F741-exported-fence.md): An export turned a fence into a vote
 - [F747](bugs/F747-signer-beside-wrong-clocks.md): Two waiting nodes with wrong clocks stopped a signer
 - [F760](bugs/F760-slashing-evidence-delays-blocks.md): One double vote delayed an honest block by over 3 s (fixed)
-- [F764](bugs/F764-large-blocks-exceed-memory-limit.md): Large blocks exceed the memory limit (open)
+- [F764](bugs/F764-large-blocks-exceed-memory-limit.md): Large blocks exceeded the memory limit
 - [F765](bugs/F765-deposit-queue-and-local-keys-exceed-memory-limit.md): A long deposit queue, and many local keys, exceeded the memory limit (fixed in version 3)
 - [F766](bugs/F766-backfill-delays-first-head.md): The backfill delayed a joiner's first head by a quarter (fixed)
-- [F767](bugs/F767-flood-peer-sums-with-the-stand-in.md): The test flooder is banned under BLS (open)
+- [F767](bugs/F767-flood-peer-sums-with-the-stand-in.md): The test flooder was banned under BLS
 - [F773 and F715](bugs/F773-keys-directory-checks.md): Commands skipped the checks of the keys directory, and migrated it
 - [F774](bugs/F774-wrong-status-codes.md): Three wrong answers about what a client should do (fixed in part)
 - [F775](bugs/F775-errors-name-no-cause.md): Two errors named a wrong cause or none
@@ -659,5 +660,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F930](bugs/F930-overestimated-uplinks-delay-fast-nodes.md): Relays that overestimate their uplinks delay a fast node by slots (open)
 - [F940](bugs/F940-repair-waits-for-a-drained-queue.md): A repair waited for a queue that had drained (fixed)
 - [F941](bugs/F941-ciphertext-delays-the-earlier-payload.md): A ciphertext delayed the earlier payload behind a slow downlink (fixed in part)
+- [F950](bugs/F950-start-states-stay-in-memory.md): A node never freed the states of its start
+- [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (open)
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
 - [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes

@@ -51,3 +51,24 @@ check it, and fail without calling the block invalid. Chunks that all states sha
 
 A start loaded its anchor twice, and loading keys was quadratic. Its replay also checked the proofs of possession of all deposits again, 180 ms an epoch under heavy churn.
 A stored block may hold an invalid proof, which changes the state, so a replay cannot simply skip them. It assumes that they are valid, compares the last state root, and checks them only if that differs.
+
+## A second profile
+
+A follower of 1,000,000 active of 2,030,000 validators ran for 120 slots of 2 s, through 51,000 exits, a partition and an upgrade. Its heap grew from 228 to 250 MiB, and `heaptrack` showed why: [the states of its start](bugs/F950-start-states-stay-in-memory.md) were never freed.
+
+The three builds ran side by side, three times. Cells are the larger of two followers.
+
+| Build | Highest PSS, MiB | Peak RSS, of a limit of 507 |
+| --- | --- | --- |
+| 0.6.0, release, which stays at version 2 | 272; 269; 271 | 297; 296; 297 |
+| bbe4e4de, release | 277; 271; 274 | 308; 299; 300 |
+| 42e3dc51, dev profile | 258; 258; 258 | 295; 294; 294 |
+
+| Change, in single runs of the dev profile | Anonymous PSS in slot 115, MiB |
+| --- | --- |
+| Before | 268 |
+| The start's states are freed | 251 |
+| Also, version 3's recorded weights are compressed. Each changed weight took a chunk of 4 KB in each cached state | 249 |
+
+That is 2 MiB above the target of 256, and about 210 MiB below the limit. The heap has keys of 92 MiB, their hints 46, the latest votes 15, three shufflings 11, the key index 6, one or two lists of weights of 4 each, and about 45 of states. I estimate that the allocator's
+free pages and the stacks add 15. The keys of exited validators remain the only large part that could go, for the reasons above.

@@ -60,3 +60,20 @@ Expected to fail: `heal_takes_no_more_work_than_two_steady_slots`, in which rece
 
 Both on 64ba721e. `long-partition.toml` healed in 2.24 to 2.34 slots in three runs on saturated cores, which looked like a regression. On three cores of its own it took 0.8, as did ac09d29c; three builds between them took 0.7 to 1.1.
 An independent recorded run with 1 s slots had heads that differed for up to 13.6 slots on saturated cores. With eight cores of its own, the same seed's five heals took at most 0.2.
+
+## A profile under version 3
+
+`long-partition.toml` under BLS, cut to 156 slots, on four cores. The host's speed decided more than the build:
+
+| Dev build, alternately | Heads equal after, slots | CPU ms of a mean slot, as a measure of the host |
+| --- | --- | --- |
+| bbe4e4de | 1.96; 2.45 | 49; 55 |
+| 4681e54f | 2.90; 1.38; 1.60, with the profiler | 55; 34; 30 |
+
+A node imported 71 blocks and payloads in about 455 ms of CPU time. Batches of signatures took 40% of it, and the network thread 21%. Nothing else had over 8%.
+
+One waste is gone. With 64 or more fetched blocks, the [lookahead](../covered-blocks.md) applied them all and verified their proposers, and only then found that a side of a partition cannot cover them. It now skips a chain whose last votes
+have an old source. In a trace of a longer heal, that job had taken 1.2 of 6 s. These runs cannot show its gain, since few of their nodes queue 64 blocks.
+
+**The heals of 16 to 64 slots after large activations are of this kind.** With slots of 200 ms and a partition of 384, they took 32 slots under version 2 and 30 under version 3, with 14 nodes on 4 cores. Peers reconnected in about two slots.
+Two traces show no wait: each node imported about 200 blocks, at 25 ms a block on its share of the cores.
