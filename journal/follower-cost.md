@@ -5,7 +5,7 @@
 Among 10,000 processes a follower took 349 ms a slot, against a target of 150. Among 455 it took 228: verification 43%, the network thread 28% and the head thread 27%, for 116 signatures and 267 rounds of the network thread.
 
 The measurements below use 24 nodes and two builders on four cores, behind emulated links, with a million validators under BLS and slots of 12 s. Sixteen nodes have validators, and a figure is the median of seven followers.
-The machine was shared with builds, so the same binary varies by a fifth.
+The same binary took 240 ms beside builds and 90 on an idle machine, so only simultaneous or adjacent runs compare.
 
 ## Where it goes
 
@@ -41,6 +41,27 @@ For 116 signatures, 31,250 keys, 17 checks and their further messages, that is 5
 The last three were not timed by themselves, since each is below the noise between runs.
 
 ## Results
+
+**The gain is 10 to 13% for a follower, far from the target's factor of two.** Dev builds of bbe4e4de and e74f2965 ran at the same time on the same four cores, with 16 nodes each, twice. The later build also has the PTC's backbone.
+
+| ms a slot | Before | After |
+| --- | --- | --- |
+| Follower | 92, 83 | 83, 72 |
+| Its network thread's rounds | 294, 310 | 248, 272 |
+| Node with validators | 104, 94 | 100, 86 |
+
+Alternating runs with 24 nodes, beside a varying load, hardly show it. The middle build has the backbone and none of these changes.
+
+| | bbe4e4de | eb15e6d1 | e74f2965 |
+| --- | --- | --- | --- |
+| Follower, ms a slot | 100, 96, 88 | 96, 112 | 100, 88 |
+| Its batches with aggregates | 7.8, 7.8, 8.2 | 7.8, 8.0 | 4.2, 5.2 |
+| Node with validators, ms a slot | 116, 108, 99 | 108, 122 | 128, 106 |
+| Block to head, p99 ms | 104, 100, 103 | 101, 106 | 110, 106 |
+| Reveal to full head, p50 / p99 ms | 126 / 191, 125 / 184, 129 / 179 | 132 / 203, 132 / 203 | **139 / 213, 141 / 229** |
+
+The later full head is not explained, and the first pair of 16 nodes did not show it: 113 / 183 before, and 110 / 179 after. Sinks and delayed acknowledgements were not timed apart.
+Releases 0.6.0 and bbe4e4de took 69 and 68 ms in one simultaneous pair of eight nodes, so the fixes between them add nothing measurable to a steady slot.
 
 Among 500 processes, the one sampled follower was **no sink** in its first slots: it had 11 batches of aggregates. It had pulled 574 messages at the start, and a pull makes the announcer a provider for eight slots, with or without validators.
 That is the likely cause, but it is not confirmed. Among 400 virtual nodes, which rarely pull, 98% of those without validators are sinks. Excluding such announcers failed `aggregates_arrive_although_most_nodes_that_claim_validators_are_silent`, and was dropped.
