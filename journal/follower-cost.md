@@ -54,13 +54,13 @@ Alternating runs with 24 nodes, beside a varying load, hardly show it. The middl
 
 | | bbe4e4de | eb15e6d1 | e74f2965 |
 | --- | --- | --- | --- |
-| Follower, ms a slot | 100, 96, 88 | 96, 112 | 100, 88 |
-| Its batches with aggregates | 7.8, 7.8, 8.2 | 7.8, 8.0 | 4.2, 5.2 |
-| Node with validators, ms a slot | 116, 108, 99 | 108, 122 | 128, 106 |
-| Block to head, p99 ms | 104, 100, 103 | 101, 106 | 110, 106 |
-| Reveal to full head, p50 / p99 ms | 126 / 191, 125 / 184, 129 / 179 | 132 / 203, 132 / 203 | **139 / 213, 141 / 229** |
+| Follower, ms a slot | 100, 96, 88 | 96, 112, 94 | 100, 88 |
+| Its batches with aggregates | 7.8, 7.8, 8.2 | 7.8, 8.0, 8.2 | 4.2, 5.2 |
+| Node with validators, ms a slot | 116, 108, 99 | 108, 122, 102 | 128, 106 |
+| Block to head, p99 ms | 104, 100, 103 | 101, 106, 95 | 110, 106 |
+| Reveal to full head, p50 / p99 ms | 126 / 191, 125 / 184, 129 / 179 | 132 / 203, 132 / 203, 124 / 180 | **139 / 213, 141 / 229** |
 
-The later full head is not explained, and the first pair of 16 nodes did not show it: 113 / 183 before, and 110 / 179 after. Sinks and delayed acknowledgements were not timed apart.
+The later full head is not explained, and the pairs of 16 nodes did not show it: 113 / 183 and 110 / 180 before, and 110 / 179 twice after. Sinks and delayed acknowledgements were not timed apart.
 Releases 0.6.0 and bbe4e4de took 69 and 68 ms in one simultaneous pair of eight nodes, so the fixes between them add nothing measurable to a steady slot.
 
 Among 500 processes, the one sampled follower was **no sink** in its first slots: it had 11 batches of aggregates. It had pulled 574 messages at the start, and a pull makes the announcer a provider for eight slots, with or without validators.
