@@ -49,7 +49,7 @@ The share's bandwidth bound is 7.1 s, and omits the checkpoint. Each pair of row
 | Release 0.6.0; 2 | 27.1 to 28.3 | 24.3 to 25.2 | 2.1 to 4.1 | 12.0 to 15.2 |
 | A later release build, with the changes to joining; 3 | 5.7 to 6.9 | 3.3 to 3.8 | 6.9 to 8.4 | 16.2 to 18.7 |
 
-The field by itself saves three quarters of the CPU time. The last build's joiners waited about one more slot for their heads, which the same field did not cause in the second row.
+The field by itself saves three quarters of the CPU time. The last build's joiners waited about one more slot for their heads, because a holder that had just started refused checkpoints. With that fixed, one run took 2.3 and 3.4 s.
 
 **The target of 1.3 bounds is missed:** the second row takes 1.7 to 2.0. I expected the time to fall with the CPU time, but two joiners do not saturate four cores. From the head to the share takes about 9.5 s, or 1.3 bounds,
 and the rest is the checkpoint. `scenarios/links/home-join.toml`, where 20 joiners saturated 32 cores, was not run again.
