@@ -649,6 +649,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F801](bugs/F801-allocation-to-an-invalid-key.md): `--allocate` accepted a key that nobody can have (fixed)
 - [F802](bugs/F802-remedy-of-a-missed-upgrade-locks-keys-out.md): The remedy for a missed upgrade locked keys out (fixed)
 - [F803](bugs/F803-present-vote-for-a-pruned-payload.md): A node published a vote for a payload that it had just pruned (fixed)
+- [F804](bugs/F804-lodestar-rejects-a-penalty.md): A test of Lodestar's client failed when a validator had a penalty (fixed)
+- [F805](bugs/F805-bound-of-a-signers-block.md): The checker's bound ignored that a signer publishes through all its nodes (fixed)
+- [F806](bugs/F806-production-deadline-after-the-run.md): The production run could not meet `joiners_due` (fixed)
 - [F850](bugs/F850-dropped-signer-frame.md): A node dropped a frame for its signer, and kept the connection
 - [F851](bugs/F851-exported-keys-became-duplicates.md): Exported keys became duplicates, and then signed again
 - [F852](bugs/F852-exported-key-moved-twice.md): A key that had moved without `--remove` moved again

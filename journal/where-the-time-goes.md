@@ -21,6 +21,68 @@ For 0.7.0 the questions are:
 - where a follower's and a joiner's time goes under those hosts' true messages, which one machine that also builds cannot show. About 500 nodes answer both;
 - whether the full run passes after the changes for speed, and how far each figure then is from its limit.
 
+## The third run
+
+`scenarios/production/full.toml` on 976a4a02, with its 60 slots and `joiners_due`, on 250 hosts of 8 cores. **It passed,** no sample of a head is missing, and heads were equal 1.0 slots after the heal.
+The hypervisor took nothing from the median host and at most 6% from any, against 2% and 43% at the p99 in the second run. So **a part of each gain is the hosts',** and this run cannot say how much.
+
+Three more things differ from the second run. The history has chain version 3, so the run's upgrade changes no rule. The joiners' data was on a second volume of each host, since the first is too small for the nodes' disk reserve;
+the eight hosts with the whole history were at that reserve. The records were checked with the [corrected deadline](bugs/F806-production-deadline-after-the-run.md) of 5cc8313a, which no run could meet before.
+
+| Phase | Limit: median; p99 | Half | 90% | p99 | Last | Second run's half; p99 | Up to the 90%, on average | The slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Block to head, steady, ms | 58; 84 | 109 | 153 | 174 | 214 | 129; 289 | Links 68, queues and tunnels 23, relays' checks 6, import 6; 3.9 hops | Longer paths: links 125, in 5.5 hops |
+| The same as the join starts | 58; 84 | 122 | 165 | 195 | 267 | 130; 269 | 78, 23, 8, 6 | Links 117, import 47 |
+| At the join's peak | 58; 84 | 118 | 181 | 269 | 1,327 | 198; 807 | 70, 24, 6, 12 | Busy hosts: import 253, and 72% are on a tenth of the hosts |
+| In the partition | 12; 74 | 60 | 191 | 281 | 619 | 127; 378 | 37, 19, 5, 11 | Import 180 |
+| Healed | 58; 84 | 120 | 175 | 381 | 957 | 141; 297 | 72, 24, 6, 9 | Import 220, queues 103. Slot 36, two slots after the heal and with a burst of exits, has a p99 of 596; the others have 157 to 268 |
+| Reveal to full head, steady, ms | 115; 168 | 233 | 265 | 292 | 326 | 360; 501 | The key's links 68, queues 6, decryption and fsync 3, waiting for the PTC 150 | The PTC, 204 |
+| The same as the join starts | 115; 168 | 233 | 267 | 295 | 342 | 383; 495 | 68, 5, 3, 152 | The key's links, 113 |
+| At the join's peak | 115; 168 | 261 | 313 | 349 | 2,017 | 378; 3,322 | 71, 2, 7, 175 | The PTC, 278, nearly all in two slots. The two payloads of 2 MB were stored after 224 ms at the p99 |
+| Healed | 115; 168 | 236 | 278 | 300 | 358 | 312; 426 | 71, 1, 3, 158 | The PTC, 204 |
+| Joiner's start to its checkpoint, s | 5 | 16 | 47 | 82 | 106 | 18; 132 | Medians: 7 CPU s, 0.6 s queued for a core, 70 MB received | Waiting for others: those that started before the kill are the slower, 48 s against 20 at the 90% |
+| To the head, s | 7 | 29 | 74 | 105 | 126 | 41; 167 | 12 s and 20 CPU s after the checkpoint | The same, and the 50 that were killed |
+| To verified history, s | 53 | 83 | 120 | 136 | 152 | 97; 169 | 50 s and 23 CPU s after the head, for 345 MB | The same |
+
+| Median host, percent | Nodes and launcher | Kernel | Hypervisor | Idle for the disk | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Steady | 7 | 3 | 0 | 0 | 90 |
+| The join's peak | 17 | 13 | 0 | 0 | 70 |
+| Partition | 9 | 6 | 0 | 0 | 85 |
+| Healed | 8 | 4 | 0 | 0 | 88 |
+
+The median follower took 192 ms of CPU time a slot over the run, against 349: verification 40, network 71, head 42. In four steady slots, the twelve followers of one host took 128 to 158 ms.
+The median node with validators took 340, of which 144 for verification, since those nodes now [relay the aggregates](follower-cost.md). On that host they verified 360 to 750 signatures a slot, and the followers 196.
+A follower held 268 MiB. Joiners peaked at 429 MiB at the median and 459 at most, of 507. Old reads had a p99 of 25 ms for blocks and 32 for payloads.
+
+### What stands in the way
+
+| Figure | Target | Obstacle, and its measurement |
+| --- | --- | --- |
+| Block to head, steady: 174 | 168 | No longer the cores. The slowest 1% spend 125 ms on links, against a bound of 81, and 35 in queues. That needs shorter paths, which was not tried |
+| The same at the peak: 269 | 168 | Single busy hosts. Their imports take 253 ms, against 6. Joiners that have just reached the head are not counted apart, so their part is unknown |
+| The same after the heal: 381 | 168 | One slot, which was not profiled |
+| Reveal to full head: 292 steady, 349 at the peak | 336 | Met outside the peak. The PTC's wait is 150 ms and 175 at the peak, against about 60. The sums still pass a collector and several hops that each check a pairing |
+| Joiner to head: 105 s | 30 from its first peer | The checkpoint. At the p99 it takes 82 s, but only 14 CPU s, and 155 MB against a median of 70. Four home uplinks seed up to three base states, twelve peers forge pieces, and one holder is killed. Which of them costs the time was not traced. The build also had [F910](bugs/F910-started-holder-refuses-checkpoints.md) |
+| Joiner to verified: 136 s | 106 | The same wait. From its head, the median joiner needs 50 s, which is the bandwidth bound |
+| Joiner's CPU time: about 50 s | 20 | [Deposits' proofs, payloads' signatures and the keys](joiner-cost.md#what-remains) need 13 to 18 s of curve arithmetic for the oldest checkpoint. The figure includes the link emulation, the live chain and serving other joiners |
+| Joiner's peak: 429 MiB | 400 | [The keys, their hints and the states of forward sync](joiner-cost.md#changes) |
+| Follower: 192 ms | 150 | Met in steady slots on the sampled host. The rest is the run's faults, and [cold wake-ups](follower-cost.md#where-it-goes) |
+
+### Two rehearsals
+
+Each ran the same schedule on 14 hosts, with 20 joiners and two holders. The hosts were others each time, so they compare only roughly. Both passed, the second with the corrected deadline.
+
+| p50 / p99 | bbe4e4de, before the changes: 35 nodes a host, 147,424 slots of history | 8fa2c5d3, dev profile: 40 a host, the whole history, an upgrade from version 2 to 3 |
+| --- | --- | --- |
+| Block to head, steady; at the peak, ms | 108 / 162; 105 / 376 | 83 / 142; 78 / 155 |
+| Reveal to full head, the same | 217 / 278; 216 / 320 | 197 / 261; 214 / 303 |
+| Joiner's start to head, s | 19 / 83 | 16 / 28 |
+| Follower; node with validators, median CPU ms a slot | 265; 312 | 141; 191 |
+| Joiner's peak, median and largest MiB | 438, 486 | 411, 424 |
+
+The [paired runs on one machine](follower-cost.md#results) credit the code with 10 to 13% of a follower's time, so most of that row's difference is probably the hosts'.
+
 ## The second run
 
 `scenarios/production/full.toml` on 64ba721e, on 250 other hosts of the same size. The hypervisor took 2% of a host at the median and 43% at the p99, against 7% and 54%, so **a part of each gain is the hosts'.**

@@ -6,7 +6,7 @@ Among 10,000 nodes with 2,030,000 validators, the 500 joiners peaked at 460 MiB 
 
 **Fix.** The lookahead works from committee weights and two shufflings, committees are borrowed, the start's states are freed, and the interval between trims adapts. A syncing node rebuilds no state for other joiners.
 
-**Result.** One joiner with a checkpoint 64 epochs old peaks at 427 to 430 MiB, against 465 to 473 in alternating runs. Twenty joiners in a rehearsal peaked at 411 at the median and 424 at most. Both used a history of chain version 2, and neither had 10,000 nodes.
+**Result.** One joiner with a checkpoint 64 epochs old peaks at 427 to 430 MiB, against 465 to 473 in alternating runs. Twenty joiners in a rehearsal peaked at 411 at the median and 424 at most. Among 10,000 nodes, the 500 joiners peaked at 429 at the median and 459 at most.
 
 **Cost.** A node in forward sync refuses to rebuild a checkpoint, so a joiner asks another peer or waits. See also [F910](F910-started-holder-refuses-checkpoints.md).
 

@@ -335,3 +335,21 @@ impl States {
         Ok(granted_count)
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use cassowary_state::ChainBuilder;
+
+    use super::*;
+
+    /// F951
+    #[test]
+    fn fork_budget_of_a_large_registry_exceeds_what_a_short_slot_affords() {
+        let (validator_count, slot_duration_ms) = (2_030_000, 1000);
+        let config =
+            NetworkConfig { slot_duration_ms, ..ChainBuilder::new(7, 32).get_config().clone() };
+        let budgets = Budgets::new(&config, validator_count as usize);
+        let replay_ms = budgets.forks * validator_count / REPLAYED_VALIDATOR_SLOTS_PER_MS;
+        assert!(replay_ms > 3 * slot_duration_ms, "{replay_ms}");
+    }
+}
