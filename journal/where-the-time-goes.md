@@ -83,6 +83,23 @@ Each ran the same schedule on 14 hosts, with 20 joiners and two holders. The hos
 
 The [paired runs on one machine](follower-cost.md#results) credit the code with 10 to 13% of a follower's time, so most of that row's difference is probably the hosts'.
 
+### On idle cores
+
+`scenarios/production/one-machine.toml` on f46b1467 passed, once, with nothing else on the 32 cores. The column of 0.6.0 is one earlier run with a history of version 2, so the two did not alternate.
+
+| p99 over the run, unless stated | 0.6.0 | 0.7.0 | Limit |
+| --- | --- | --- | --- |
+| Block to head, ms | 123 | 128; 121 in the steady slots | 84 |
+| Reveal to full head, ms | 218 | 256; 219 in the steady slots | 168 |
+| Joiner to head, s | 20 | 16 | 7 |
+| Joiner to verified, s | 94 | 94, the killed one; 57 at the median | 44 |
+| Joiner's CPU s, median | 45 | 24: 6 to the checkpoint, 6 to the head, 12 for the backfill | |
+| Follower's CPU ms a slot, median | 186 | 128 | About 60 |
+| Joiner's peak, MiB | 485 | 435 | |
+
+**With idle cores the heads gained nothing, and the full head may have lost,** as [smaller runs](follower-cost.md#results) also suggest. The relay's changes pay only where nodes share cores.
+A joiner takes twice the CPU time among 10,000 nodes that it takes here, and three times between its checkpoint and its head. That was not traced.
+
 ## The second run
 
 `scenarios/production/full.toml` on 64ba721e, on 250 other hosts of the same size. The hypervisor took 2% of a host at the median and 43% at the p99, against 7% and 54%, so **a part of each gain is the hosts'.**
