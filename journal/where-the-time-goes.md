@@ -100,6 +100,17 @@ The [paired runs on one machine](follower-cost.md#results) credit the code with 
 **With idle cores the heads gained nothing, and the full head may have lost,** as [smaller runs](follower-cost.md#results) also suggest. The relay's changes pay only where nodes share cores.
 A joiner takes twice the CPU time among 10,000 nodes that it takes here, and three times between its checkpoint and its head. That was not traced.
 
+Release builds also alternated three times on four reserved cores, with 24 nodes on emulated links, 300,000 validators under BLS, chain version 1 and 18 slots of 6 s:
+
+| | 0.6.0 | f46b1467 |
+| --- | --- | --- |
+| Block to head, p99 ms | 105, 107, 106 | 111, 105, 103 |
+| Reveal to full head, p99 ms | 170, 169, 174 | **380**, 170, 173 |
+| Follower, median CPU ms a slot | 76, 76, 86 | 65, 69, 74 |
+| Node with validators, the same | 83, 82, 93 | 86, 93, 94 |
+
+The 380 ms were not traced, and that run's records are gone. A node outside the PTC's backbone that waited for its timeout of 250 ms would fit.
+
 ## The second run
 
 `scenarios/production/full.toml` on 64ba721e, on 250 other hosts of the same size. The hypervisor took 2% of a host at the median and 43% at the p99, against 7% and 54%, so **a part of each gain is the hosts'.**
