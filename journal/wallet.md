@@ -52,5 +52,4 @@ the directory, would put validator keys beside the owner's key. Proofs of posses
 
 ## `balance` beyond the trust period
 
-It signs nothing, and a wallet that has waited for a withdrawal is always beyond the trust period, which is the withdrawal delay. It therefore
-follows the chain from its expired root, labels the result and stores nothing. With an explicit `--trusted-root` it proves or fails.
+It [refuses](bugs/K114-balance-beyond-the-trust-period.md), as every other command does.

@@ -20,4 +20,13 @@
 
 **Test.** `deposit_fails_if_another_account_has_registered_its_key_first`, `proof_binds_the_role_the_key_the_index_and_the_owner`.
 
-**Limit.** The proof covers the owner, not the stake. A hostile proposer can include the same owner's second deposit of a key, with another `--stake`, which then costs its fee and exits with 0.
+## A second deposit of one owner exited with 0
+
+That proof covers the owner only. A hostile proposer could include the same owner's second deposit of a key, with another `--stake` or `--amount`.
+
+**Fix.** The wallet signs no second deposit. Its state file names a new key before the key file exists, and then each request that deposits it. Another request is signed only with the nonces of the earlier ones, so at most one takes effect. Keys that the file does not know are deposited only with nonce 0.
+A proof of the stake lost, because a builder's balance changes with its first bid.
+
+**Cost.** Without its state file, or after another operation has taken a refused deposit's nonce, a deposit needs new keys.
+
+**Tests.** `validator_key_gets_no_second_deposit`, `builder_key_gets_no_second_deposit`.

@@ -4,7 +4,7 @@
 
 **Cause.** The wallet had one node. An error at the start ended the command, and later transport errors were retried for ever. An exited builder had no index, so the rerun of its exit failed. `balance` printed the node's claim without a bootstrap, for an absent account and beyond the trust period (K114). `deposit` ignored its password (F773). An operation got 400 while the head was before an upgrade and the clock after it (F774).
 
-**Fix.** The wallet asks its nodes in turn, and ends when each has refused three times in a row, or all have failed for an epoch and at least a minute. [The wallet's design](../wallet.md) lists each value that it takes. `balance` fails without a proof. Beyond the trust period it still warns, but verifies from the expired root, so only withdrawn validators can deceive it. `deposit` encrypts and reads its keys with the password. That operation gets 503.
+**Fix.** The wallet asks its nodes in turn, and ends when each has refused three times in a row, or all have failed for an epoch and at least a minute. [The wallet's design](../wallet.md) lists each value that it takes. `balance` fails without a proof, and [beyond the trust period](K114-balance-beyond-the-trust-period.md). `deposit` encrypts and reads its keys with the password. That operation gets 503.
 
 **Cost.** A refusal takes up to 8 s longer to end a command.
 

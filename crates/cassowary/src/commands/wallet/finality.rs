@@ -52,26 +52,21 @@ impl ProvenChain {
             client.prove_rules(&mut follower).await?;
             Ok(Turn::Done(follower))
         };
-        let follower = nodes.poll_until_done(start_follower).await.with_context(|| {
+        let mut follower = nodes.poll_until_done(start_follower).await.with_context(|| {
             format!(
                 "cannot prove finality from the block {root}; a node without its history needs a \
                  recent --trusted-root"
             )
         })?;
-        let mut chain = Self { config: config.clone(), trusted_root, follower, rules: None };
         if arguments.accept_old_checkpoint {
-            chain.accept_old_checkpoint();
+            follower.accept_old_checkpoint(read_system_time());
         }
-        Ok(chain)
+        Ok(Self { config: config.clone(), trusted_root, follower, rules: None })
     }
 
     /// Fails if the root is beyond the trust period.
     pub fn check_trust(&mut self) -> Result<(), TrustError> {
         self.follower.renew_trust(read_system_time())
-    }
-
-    pub fn accept_old_checkpoint(&mut self) {
-        self.follower.accept_old_checkpoint(read_system_time());
     }
 
     /// Returns the parameters of the clock's epoch. An unproven fee could take the whole balance.

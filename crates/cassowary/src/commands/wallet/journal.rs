@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use cassowary_node::state_file::{read_state_file, write_state_file};
-use cassowary_types::{Epoch, NetworkConfig, PublicKey, Root, Slot};
+use cassowary_types::{Epoch, NetworkConfig, PublicKey, Root, Slot, TreeHash};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
@@ -58,9 +58,55 @@ pub struct Entries {
     /// By account.
     #[serde(default)]
     nonces: HashMap<PublicKey, KnownNonces>,
+    /// By the ID of the first key that a command has generated, the requests that deposit it.
+    #[serde(default)]
+    pub deposits: BTreeMap<String, BTreeSet<Root>>,
+}
+
+pub fn get_key_id(key: &PublicKey) -> String {
+    format!("{:x}", key.tree_hash_root())[..16].into()
 }
 
 impl Entries {
+    /// Records that the request `id` deposits `first_key` and its successors with `steps`. Fails if a block
+    /// could also include another deposit of them: the later one is refunded, which no proof shows.
+    pub fn record_deposit(
+        &mut self,
+        first_key: &PublicKey,
+        id: Root,
+        steps: &[Step],
+    ) -> anyhow::Result<()> {
+        // Only one operation with a nonce takes effect.
+        let is_exclusive = |(step, other): (&Step, &Step)| match (*step, *other) {
+            (Step::Signed { nonce, .. }, Step::Signed { nonce: other_nonce, .. }) => {
+                nonce == other_nonce
+            }
+            (Step::Signed { .. }, Step::Finalized { .. }) => false,
+            _ => true,
+        };
+        let ids = self.deposits.get_mut(&get_key_id(first_key));
+        let is_safe = match &ids {
+            Some(ids) => {
+                (ids.iter().filter(|it| **it != id).filter_map(|it| self.requests.get(it)))
+                    .all(|other_steps| steps.iter().zip(other_steps).all(is_exclusive))
+            }
+            // Any earlier operation of the account can have deposited keys that the file does not know.
+            None => matches!(
+                steps,
+                [Step::Signed { nonce: 0, .. } | Step::Finalized { nonce: 0, .. }, ..]
+            ),
+        };
+        ensure!(
+            is_safe,
+            "an earlier command may have deposited these keys, so this run has signed nothing more; \
+             run that command with its arguments and state file, or create new keys at another path"
+        );
+        if let Some(ids) = ids {
+            ids.insert(id);
+        }
+        Ok(())
+    }
+
     /// Returns the lowest nonce of `sender` whose operation the file does not know.
     pub fn get_next_nonce(&self, sender: &PublicKey) -> u64 {
         self.nonces.get(sender).map_or(0, |nonces| nonces.next_nonce)

@@ -24,7 +24,7 @@ use rayon::prelude::*;
 use typenum::Unsigned;
 
 use self::finality::{ProvenChain, TrustArguments};
-use self::journal::Journal;
+use self::journal::{Journal, get_key_id};
 use self::new_keys::{obtain_builder_key, obtain_validator_keys};
 use self::nodes::{Node, Nodes, Turn};
 use self::ownership::{prove_registration, set_owners};
@@ -122,7 +122,7 @@ pub enum OperationCommand {
         #[arg(long, value_name = "INCREMENTS", default_value_t = MIN_STAKE_INCREMENTS)]
         #[arg(value_parser = clap::value_parser!(u64).range(MIN_STAKE_INCREMENTS..=MAX_EFFECTIVE_INCREMENTS))]
         stake: u64,
-        /// The new keys directory. A rerun uses the keys that it has.
+        /// The new keys directory. A rerun with the same state file uses the keys that it has.
         #[arg(long, value_name = "KEYS_DIR")]
         output_dir: PathBuf,
     },
@@ -145,7 +145,7 @@ pub enum OperationCommand {
         /// The balance that pays its bids.
         #[arg(long, value_name = "GWEI")]
         amount: Gwei,
-        /// The builder's new key file. A rerun uses the key that it has.
+        /// The builder's new key file. A rerun with the same state file uses the key that it has.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
@@ -209,9 +209,17 @@ impl OperationCommand {
     /// Returns the same actions in every run, once the keys that they register are on disk.
     fn list_actions(
         &self,
-        Session { signer, config, .. }: &Session,
+        Session { signer, config, journal, .. }: &mut Session,
         password: Option<&Password>,
     ) -> anyhow::Result<Vec<Action>> {
+        let record_key = |key: &SecretKey| {
+            journal
+                .entries
+                .deposits
+                .entry(get_key_id(&config.signature_scheme.derive_public_key(key)))
+                .or_default();
+            journal.save_entries()
+        };
         Ok(match self {
             &Self::Transfer { to, amount, .. } => {
                 signer.require_account()?;
@@ -220,7 +228,13 @@ impl OperationCommand {
             }
             Self::Deposit { count, stake, output_dir, .. } => {
                 let (owner, amount) = (signer.require_account()?, stake * GWEI_PER_INCREMENT);
-                let keys = obtain_validator_keys(output_dir, *count as usize, password, config)?;
+                let keys = obtain_validator_keys(
+                    output_dir,
+                    *count as usize,
+                    password,
+                    config,
+                    record_key,
+                )?;
                 let build_action = |keys: &[SecretKey]| {
                     let deposits = keys
                         .iter()
@@ -237,7 +251,8 @@ impl OperationCommand {
                 subjects.into_iter().map(Action::Exit).collect()
             }
             Self::RegisterBuilder { amount, output, .. } => {
-                let (owner, key) = (signer.require_account()?, obtain_builder_key(output, config)?);
+                let (owner, key) =
+                    (signer.require_account()?, obtain_builder_key(output, config, record_key)?);
                 let deposit = Deposit::new(Role::Builder, &key, &owner, *amount, config);
                 vec![Action::RegisterBuilder(deposit)]
             }
@@ -278,7 +293,7 @@ async fn run_operation(command: OperationCommand) -> anyhow::Result<()> {
     let (connection, overrides) = command.get_connection();
     let password = connection.keys_password.read_password()?;
     let (mut session, nodes) = connection.open_signing_session(password.as_ref()).await?;
-    let actions = command.list_actions(&session, password.as_ref())?;
+    let actions = command.list_actions(&mut session, password.as_ref())?;
     let slot = session.finalize_actions(&nodes, &actions, overrides).await?;
     if matches!(command, OperationCommand::Deposit { .. }) {
         eprintln!("the deposit is finalized; start the validators' node now");
@@ -301,18 +316,11 @@ async fn run_set_owner(connection: Connection, owner: PublicKey) -> anyhow::Resu
     Ok(())
 }
 
-/// It signs nothing, and a wallet that has waited for a withdrawal is always beyond the trust period. It
-/// therefore continues from its own expired root, says so, and stores nothing that follows from it.
 async fn print_balance(connection: Connection) -> anyhow::Result<()> {
     let password = connection.keys_password.read_password()?;
     let (mut session, nodes) = connection.open_session(password.as_ref()).await?;
     let key = session.signer.require_account()?;
-    let trust = session.chain.check_trust();
-    if let Err(error) = &trust {
-        ensure!(connection.trust.trusted_root.is_none(), error.clone());
-        eprintln!("this balance is unproven: {error}");
-        session.chain.accept_old_checkpoint();
-    }
+    session.chain.check_trust()?;
     let take_turn = async |Node { client, .. }: &Node| {
         session.chain.advance_finality(client).await?;
         let account = session.chain.prove_account(client, &key).await?.with_context(|| {
@@ -324,9 +332,7 @@ async fn print_balance(connection: Connection) -> anyhow::Result<()> {
     eprintln!("as of the finalized slot {}", session.chain.get_finalized_header().slot);
     println!("{}", account.balance);
     // Another command may have the key, and stores its own root.
-    if trust.is_ok()
-        && let Err(error) = session.save_journal()
-    {
+    if let Err(error) = session.save_journal() {
         eprintln!("the root is not stored: {error:#}");
     }
     Ok(())

@@ -55,15 +55,18 @@ fn sync_key_file(path: &Path) -> std::io::Result<()> {
 }
 
 /// Returns the keys of `directory`, after creating it durably unless an earlier run has. With a
-/// `password`, they are encrypted.
+/// `password`, they are encrypted. `record_key` gets the first new key before the directory has it.
 pub fn obtain_validator_keys(
     directory: &Path,
     count: usize,
     password: Option<&Password>,
     config: &NetworkConfig,
+    record_key: impl FnOnce(&SecretKey) -> anyhow::Result<()>,
 ) -> anyhow::Result<Vec<SecretKey>> {
     if !directory.join(VALIDATOR_KEYS_FILE).try_exists()? {
-        create_keys_directory(directory, generate_secret_keys(count)?, password, config)?;
+        let keys = generate_secret_keys(count)?;
+        record_key(&keys[0])?;
+        create_keys_directory(directory, keys, password, config)?;
         eprintln!("wrote {count} validator keys to {}", directory.display());
     }
     sync_key_file(&directory.join(VALIDATOR_KEYS_FILE))?;
@@ -78,9 +81,14 @@ pub fn obtain_validator_keys(
 }
 
 /// Like `obtain_validator_keys`, for the key file `path` of a builder.
-pub fn obtain_builder_key(path: &Path, config: &NetworkConfig) -> anyhow::Result<SecretKey> {
+pub fn obtain_builder_key(
+    path: &Path,
+    config: &NetworkConfig,
+    record_key: impl FnOnce(&SecretKey) -> anyhow::Result<()>,
+) -> anyhow::Result<SecretKey> {
     if !path.try_exists()? {
         let secret_key = generate_secret_keys(1)?.remove(0);
+        record_key(&secret_key)?;
         let key = BuilderKey { builder_index: BuilderKey::NO_INDEX, secret_key };
         // A kill must not leave a partial file at `path`.
         let save_key =

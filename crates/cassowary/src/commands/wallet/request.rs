@@ -244,6 +244,9 @@ impl Request<'_> {
                 Step::Signed { nonce, last_valid_epoch: epoch + VALID_EPOCH_COUNT, checked_slot };
             (self.is_new[index], self.is_submitted[index]) = (true, false);
         }
+        if let Some(deposit) = self.actions.first().and_then(|it| it.get_deposits().1.first()) {
+            self.session.journal.entries.record_deposit(&deposit.key, self.id, &steps)?;
+        }
         self.submission_slots.clear();
         self.refusal_slots.clear();
         self.save_steps(steps)

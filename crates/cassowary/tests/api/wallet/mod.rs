@@ -365,48 +365,11 @@ async fn balance_fails_without_a_proof() {
     assert!(error.contains("knows no finalized account"), "{error}");
 }
 
-mod known_issues {
-    use axum::Router;
-    use axum::body::Bytes;
-    use axum::extract::Request;
-    use axum::routing::post;
-    use cassowary_types::Decode;
-
-    use super::*;
-    use crate::light_client::start_server;
-    use crate::publishing::forward_request;
-
-    /// F443: the proof of a key covers its owner, but not its stake.
-    #[tokio::test]
-    async fn refunded_second_deposit_of_one_owner_succeeds_through_a_hostile_proposer() {
-        let mut fixture = Fixture::start(5, 2048).await;
-        let arguments = "deposit --count 1 --output-dir keys";
-        fixture.run_wallet(arguments).await.unwrap();
-        let (body, url) = (Arc::new(OnceLock::new()), fixture.node.client.get_url().to_owned());
-        let received_body = body.clone();
-        let receive_body = async move |bytes: Bytes| _ = received_body.set(bytes);
-        let router = Router::new()
-            .route("/cassowary/v1/operations", post(receive_body))
-            .fallback(async move |request: Request| forward_request(&url, request).await);
-        let url = start_server(router).await;
-        let wallet = fixture.start_wallet(&format!("{arguments} --stake 64 --api={url}"));
-        fixture.run_until(|_| body.get().is_some()).await;
-        let operations = vec![SignedOperation::from_ssz_bytes(body.get().unwrap()).unwrap()];
-        let options = BlockOptions { operations, ..BlockOptions::default() };
-        fixture.node.add_block(&mut fixture.builder, &options);
-        fixture.wait_for_exit(wallet).await.unwrap();
-        assert_eq!(fixture.builder.get_state().get_validator(64).unwrap().stake, 32_000_000_000);
-    }
-
-    /// K114: validators that have withdrawn can forge the chain from which the balance is proven.
-    #[tokio::test]
-    async fn balance_succeeds_with_a_warning_beyond_the_trust_period() {
-        // 12 epochs.
-        let mut fixture = Fixture::start(20, 8).await;
-        let mut wallet = fixture.start_wallet("balance");
-        fixture.run_until(|_| wallet.try_wait().unwrap().is_some()).await;
-        let output = wallet.wait_with_output().await.unwrap();
-        let log = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() && log.contains("unproven"), "{log}");
-    }
+#[tokio::test]
+async fn balance_beyond_the_trust_period_needs_a_recent_root_or_the_override() {
+    // 12 epochs.
+    let mut fixture = Fixture::start(20, 8).await;
+    let error = fixture.run_wallet("balance").await.unwrap_err();
+    assert!(error.contains("--trusted-root"), "{error}");
+    fixture.run_wallet("balance --accept-old-checkpoint").await.unwrap();
 }

@@ -1,14 +1,63 @@
 //! Exit code 0 means the effect, once, whatever an earlier run has left.
 
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::Request;
+use axum::routing::post;
 use cassowary_storage::KeyFile;
+use cassowary_types::Decode;
 
 use super::*;
+use crate::light_client::start_server;
+use crate::publishing::forward_request;
 
 impl Fixture {
     fn find_state_file(&self) -> PathBuf {
         let paths = std::fs::read_dir(self.directory.path()).unwrap().map(|it| it.unwrap().path());
         paths.into_iter().find(|path| path.extension() == Some("wallet".as_ref())).unwrap()
     }
+
+    /// Runs the wallet through a proposer that includes its first operation without the pool's checks.
+    async fn run_with_hostile_proposer(&mut self, arguments: &str) -> Result<String, String> {
+        let (body, url) = (Arc::new(OnceLock::new()), self.node.client.get_url().to_owned());
+        let received_body = body.clone();
+        let receive_body = async move |bytes: Bytes| _ = received_body.set(bytes);
+        let router = Router::new()
+            .route("/cassowary/v1/operations", post(receive_body))
+            .fallback(async move |request: Request| forward_request(&url, request).await);
+        let url = start_server(router).await;
+        let mut wallet = self.start_wallet(&format!("{arguments} --api={url}"));
+        self.run_until(|_| body.get().is_some() || wallet.try_wait().unwrap().is_some()).await;
+        let operations =
+            Vec::from_iter(body.get().map(|it| SignedOperation::from_ssz_bytes(it).unwrap()));
+        self.node.add_block(&mut self.builder, &BlockOptions { operations, ..Default::default() });
+        self.wait_for_exit(wallet).await
+    }
+
+    async fn expect_no_second_deposit(&mut self, arguments: &str, amounts: [u64; 2]) {
+        let [first, second] = amounts.map(|amount| format!("{arguments}={amount}"));
+        self.run_wallet(&first).await.unwrap();
+        for is_state_lost in [false, true] {
+            if is_state_lost {
+                std::fs::remove_file(self.find_state_file()).unwrap();
+            }
+            let error = self.run_with_hostile_proposer(&second).await.unwrap_err();
+            assert!(error.contains("may have deposited these keys"), "{error}");
+        }
+        assert_eq!(self.get_finalized_nonce(), 1);
+    }
+}
+
+#[tokio::test]
+async fn validator_key_gets_no_second_deposit() {
+    let arguments = "deposit --count 1 --output-dir keys --stake";
+    Fixture::start(5, 2048).await.expect_no_second_deposit(arguments, [32, 64]).await;
+}
+
+#[tokio::test]
+async fn builder_key_gets_no_second_deposit() {
+    let arguments = "register-builder --output builder.json --amount";
+    Fixture::start(5, 2048).await.expect_no_second_deposit(arguments, [7, 8]).await;
 }
 
 #[tokio::test]
@@ -95,9 +144,9 @@ async fn key_with_another_owner_does_not_keep_the_others_from_getting_theirs() {
 async fn registration_continues_after_a_kill_during_the_write_of_its_key() {
     let mut fixture = Fixture::start(5, 2048).await;
     let arguments = "register-builder --amount 7 --output builder.json";
-    // A new state file is smaller than the limit, and a key file is larger.
+    // The state file is smaller than the limit, and a key file is larger.
     let mut command = Command::new("prlimit");
-    command.args(["--fsize=170", "--core=0", env!("CARGO_BIN_EXE_cassowary")]);
+    command.args(["--fsize=210", "--core=0", env!("CARGO_BIN_EXE_cassowary")]);
     let mut wallet = fixture.start_command(command, arguments);
     fixture.run_until(|_| wallet.try_wait().unwrap().is_some()).await;
     assert_eq!(wallet.wait().await.unwrap().code(), None);
