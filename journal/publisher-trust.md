@@ -20,7 +20,8 @@ One honest node is promised to be enough. Independent model-run tests broke that
 | Bootstrap, updates, history records | Proven |
 | Expiry | Of the newest follower that any node has proven |
 | Refusal of the trusted root | Ends the process only if all nodes refuse |
-| `genesis_time` | The network file's, or that of all nodes |
+| `genesis_time` | The network file's |
+| The key's earlier payloads | Proven |
 
 A builder without `--payloads` proves nothing, so each node's payload limit still sizes the bid through that node.
 

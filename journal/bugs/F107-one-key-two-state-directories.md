@@ -25,4 +25,9 @@ The hash makes builders with equal maxima share the slots. The locks, the wait a
 Since [F660](F660-publisher-with-an-old-state-directory.md), the nonce is the directory's. Two directories with equal nonces stop at the first included payload that only one of them has signed, and say why. They still share the payloads that are equal in content, slot and branch before that. Packed inputs have none, because of their stream IDs.
 
 A longer nonce does not fit. Two publishers of one equal message can differ only in the value and the slot of their bids, and the default maximum has 2 × 10⁶ values. A nonce for each slot would make every pair of long equal inputs collide once in 10⁶ slots, without any sign.
+
+No other way of drawing does better. Two publishers that cannot communicate draw from one distribution over the N permitted values, and collide with the probability Σp² ≥ 1/N. Neither can wait or refuse, since each then sees exactly what it sees alone.
+N grows only with `--bid-value`, which is money. A unique first payload would claim a nonce, but every reader would get a message that nobody sent. A new field of the bid would break every builder.
+Since F660's search, the later of two such publishers refuses unless they start within a few slots of each other, or begin with different messages.
+
 `equal_nonces_count_an_equal_payload_twice` shows the rest.

@@ -20,6 +20,24 @@ A generating builder with the same key matches the nonce with one bid in a milli
 **Gaps of the first fix,** from an independent model-run test. A backup that was extracted over the directory left a newer file, whose checked slot hid the loss: each file now records the others' number of saves, and a lower sum is refused, so removing a progress file is too.
 A backup of 0.6.0 got a new nonce: it now derives from a stored stream ID. A first slot that is still in the future is replaced by the stored root's. The tests are in `builder/directory.rs`.
 
-**What remains.** A backup of 0.6.0 without a progress file is a new directory. A backup from before the first checked slot, taken on a fast clock, misses the slots up to that clock's once they have passed. A lost directory equals a second publisher with the same key and input, which must publish. A winning bid whose payload was not included and whose record was lost is missing from `--max-spend`.
+**What remains.** A backup from before the first checked slot, taken on a fast clock, misses the slots up to that clock's once they have passed. A winning bid whose payload was not included and whose record was lost is missing from `--max-spend`.
 
 **Tests.** `restored_directory_is_refused_and_the_newest_one_continues`, `backup_from_before_an_input_is_refused_until_its_nonce_is_removed`, `restored_progress_gets_no_bid_on_a_branch_with_its_lost_payloads`, and a restored publisher in the simulator's `publishing` family.
+
+## A lost directory
+
+A lost directory looks like a new one, so its input was published again, with exit code 0.
+
+**Fix.** Before the first bid of a new input, the publisher searches the chain for a payload of its key that starts with the input's first message, and refuses if it finds one. It reads proven history records up to finality, and then the ancestors of an attested block that is later than its own start.
+An unpacked message shows in the bid's hash. For a packed input it fetches the key's payloads. The directory stores the range of the key's earlier payloads, so later inputs search only that, and nothing for a new key. `--first-slot` bounds the search. It is safe to leave in a unit file, since a rerun without its directory still searches from there.
+
+| Option | Why it lost |
+| --- | --- |
+| A marker beside the key | It is lost with the machine, and a key can be read-only |
+| Refuse a new directory for any key with a payload | The manual's example and several publishers share keys |
+| Search only recent slots | A log's first line can be months old |
+| An option that creates the directory | Every first run breaks, and a unit file keeps the option |
+
+**Cost.** A directory's first input reads one record for each slot of the chain, and waits about three slots for an attested block, so it needs over half of the sync committee. Repeating an input, or its first message, from another directory needs `--first-slot`.
+
+**Tests.** `lost_directory_refuses_an_earlier_input_also_after_a_new_one`, `lost_directory_refuses_an_earlier_stream_and_publishes_another`.

@@ -51,6 +51,10 @@ pub struct Arguments {
     /// been appended to it. An incomplete last payload is left to that run.
     #[arg(long, requires = "payloads")]
     keep_progress: bool,
+    /// No earlier slot has a part of --payloads. A new --state-dir searches the later ones, and refuses an
+    /// input whose first message the key has already published.
+    #[arg(long, value_name = "SLOT", default_value_t = 0, requires = "payloads")]
+    first_slot: Slot,
     /// The block root of a finalized checkpoint, from which the finality of --payloads is proven. A
     /// node without the whole history needs a recent one [default: the newest root that
     /// --state-dir has, or the genesis block].
@@ -155,6 +159,7 @@ async fn build_payloads(arguments: Arguments) -> anyhow::Result<Option<Publicati
     let options = PublishOptions {
         state_directory: arguments.state_dir.unwrap_or(arguments.key.with_added_extension("state")),
         trusted_root: arguments.trusted_root,
+        first_slot: arguments.first_slot,
     };
     let (framing, is_packed, may_grow) =
         (arguments.framing, arguments.pack, arguments.keep_progress);

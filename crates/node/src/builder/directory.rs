@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use cassowary_storage::sync_parent_directory;
@@ -24,6 +25,9 @@ pub struct DirectoryState {
     pub(super) nonce: BidNonce,
     /// The slot after that in which `nonce` was drawn, by the system clock.
     pub(super) first_slot: Slot,
+    /// Covers the key's payloads from before this directory, once the whole chain has been searched.
+    #[serde(default)]
+    pub(super) earlier_slots: Option<Range<Slot>>,
     /// The highest `Progress::checked_slot` of the other inputs.
     #[serde(skip)]
     pub(super) checked_slot: Slot,
@@ -95,7 +99,7 @@ impl DirectoryState {
                     Some(stream_id) => Self::new(stream_id, proven_slot),
                     None => Self::new(rand::random(), next_slot),
                 };
-                write_state_file(&nonce_path, NONCE_FORMAT_VERSION, &state)?;
+                state.save(&nonce_path)?;
                 state
             }
         };
@@ -123,6 +127,10 @@ impl DirectoryState {
             }
         }
         Ok(state)
+    }
+
+    pub(super) fn save(&self, nonce_path: &Path) -> io::Result<()> {
+        write_state_file(nonce_path, NONCE_FORMAT_VERSION, self)
     }
 
     fn add_other_input(&mut self, progress: &Progress) {

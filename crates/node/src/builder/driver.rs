@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use super::earlier_runs::ProvenHeaders;
 use super::finality::{FinalityProver, PROGRESS_TIMEOUT};
 use super::machine::{
     Action, BlockSummary, BuilderMachine, Event, InputStatus, PublishedInput, Request, Response,
@@ -36,6 +37,7 @@ pub(super) type SaveProgress = dyn Fn(&Progress) -> Result<(), PublishError> + S
 pub(super) struct InputLink {
     pub input: PublishedInput,
     pub status: watch::Receiver<InputStatus>,
+    pub headers: watch::Sender<ProvenHeaders>,
     /// It blocks.
     pub save_progress: Arc<SaveProgress>,
 }
@@ -91,9 +93,11 @@ pub(super) async fn run_blocking<T: Send + 'static>(
 impl Driver {
     /// Returns once the input has ended and is finalized.
     pub async fn run_machine(&self, link: Option<InputLink>) -> Result<(), PublishError> {
-        let (input, mut status, save_progress) = match link {
-            Some(link) => (Some(link.input), Some(link.status), Some(link.save_progress)),
-            None => (None, None, None),
+        let (input, mut status, save_progress, headers) = match link {
+            Some(link) => {
+                (Some(link.input), Some(link.status), Some(link.save_progress), link.headers)
+            }
+            None => (None, None, None, watch::Sender::default()),
         };
         let names = self.nodes.iter().map(|node| node.get_url().into()).collect();
         let mut machine =
@@ -145,6 +149,11 @@ impl Driver {
                 Some(status) = read_status => Event::InputChanged(status),
                 () = tokio::time::sleep(delay) => continue,
             };
+            match event {
+                Event::Finalized(header) => headers.send_modify(|it| it.finalized = header),
+                Event::Attested(header) => headers.send_modify(|it| it.attested = header),
+                _ => {}
+            }
             machine.handle_event(event, read_time());
         }
     }

@@ -35,7 +35,7 @@ enum ProofError {
         "the newest finalized block that a majority of the sync committee attests is {0} slots old"
     )]
     Stale(u64),
-    #[error("its genesis_time is {actual}, expected {expected}")]
+    #[error("the node's genesis_time is {actual}, but the network file has {expected}")]
     GenesisTime { actual: u64, expected: u64 },
     /// The newest root that the publisher knows has expired, so no node can help.
     #[error(transparent)]
@@ -57,8 +57,6 @@ pub(super) struct FinalityProver<'a> {
     rules: Mutex<Option<Rules>>,
     /// By node, whether its last answer about the trusted root was a lasting refusal.
     refusals: Mutex<Vec<bool>>,
-    /// What each node has last reported, by its index.
-    genesis_times: Mutex<Vec<Option<u64>>>,
 }
 
 impl<'a> FinalityProver<'a> {
@@ -67,9 +65,8 @@ impl<'a> FinalityProver<'a> {
         trusted_roots: &'a TrustedRoots,
         nodes: &'a [ApiClient],
     ) -> Self {
-        let genesis_times = vec![None; nodes.len()].into();
         let ((follower, rules), refusals) = (Default::default(), vec![false; nodes.len()].into());
-        Self { config, trusted_roots, nodes, follower, rules, refusals, genesis_times }
+        Self { config, trusted_roots, nodes, follower, rules, refusals }
     }
 
     /// Asks one node once a slot, until the builder has to stop.
@@ -82,7 +79,7 @@ impl<'a> FinalityProver<'a> {
         let (mut failure_count, mut unavailable_count) = (0, 0);
         loop {
             let start_time = Instant::now();
-            let result = self.follow_chain(node_index, node, &sender).await;
+            let result = self.follow_chain(node, &sender).await;
             let is_refused = self.record_refusal(node_index, &result, &mut unavailable_count);
             match result {
                 Ok(()) => failure_count = 0,
@@ -120,18 +117,9 @@ impl<'a> FinalityProver<'a> {
             Err(ProofError::NoBootstrap(cause) | ProofError::NoRules(cause)) => {
                 !cause.is_transient()
             }
-            _ => false,
+            result => matches!(result, Err(ProofError::GenesisTime { .. })),
         };
         !refusals.contains(&false)
-    }
-
-    /// Excludes a node of another launch of the same genesis state, which no signature tells apart.
-    /// If all nodes are of one launch, every bid goes to it, and its finality is the one that counts.
-    fn check_genesis_time(&self, node_index: usize, actual: u64) -> Result<(), ProofError> {
-        let (mut times, expected) = (self.genesis_times.lock(), self.config.genesis_time);
-        times[node_index] = Some(actual);
-        let is_usable = actual == expected || times.iter().all(|time| *time == Some(actual));
-        is_usable.then_some(()).ok_or(ProofError::GenesisTime { actual, expected })
     }
 
     /// Returns a follower of `root`, unless that is older than the trust period.
@@ -205,11 +193,14 @@ impl<'a> FinalityProver<'a> {
 
     async fn follow_chain(
         &self,
-        node_index: usize,
         node: &ApiClient,
         sender: &mpsc::Sender<Event>,
     ) -> Result<(), ProofError> {
-        self.check_genesis_time(node_index, node.get_genesis().await?.genesis_time)?;
+        // No signature tells another launch of the same genesis state apart.
+        let (actual, expected) = (node.get_genesis().await?.genesis_time, self.config.genesis_time);
+        if actual != expected {
+            return Err(ProofError::GenesisTime { actual, expected });
+        }
         let mut follower = self.select_follower(node).await?;
         self.share_rules(&follower, node, sender).await;
         self.share_follower(&follower, sender).await;

@@ -5,6 +5,7 @@
 
 mod directory;
 mod driver;
+mod earlier_runs;
 mod finality;
 mod jobs;
 mod key;
@@ -27,6 +28,6 @@ pub use policy::{
 };
 pub use progress::{MIN_PUBLISHER_BID_VALUE, Progress};
 pub use publisher::{Publication, PublishError, PublishOptions, publish_packed, publish_payloads};
-pub use signer::PayloadSigner;
+pub use signer::{BidMatcher, PayloadSigner};
 pub use source::{Content, ContentRequest, GeneratedSource, PayloadSource};
 pub use spool::{Layout, Spool};

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::directory::{PROGRESS_FORMAT_VERSION, get_nonce_path, read_progress_file};
 use super::driver::{Driver, InputLink, run_blocking};
+use super::earlier_runs::{InputStart, Search, SearchResult};
 use super::machine::{InputStatus, PublishedInput, StopReason};
 use super::spool::{Fingerprint, compute_next_digest};
 use super::trusted_root::TrustedRoots;
@@ -36,6 +37,9 @@ pub struct PublishOptions {
     /// The finalized checkpoint from which finality is proven. `None` is the newest one that the
     /// directory has, or else the genesis block.
     pub trusted_root: Option<Root>,
+    /// A new input is refused if the chain has its first payload from another directory, in this slot or
+    /// a later one. 0 searches the whole chain.
+    pub first_slot: Slot,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -57,12 +61,13 @@ pub enum PublishError {
     ProgressFile { path: PathBuf, cause: io::Error },
     #[error(
         "the input has the first payload of the unfinished run in {path}, but not all of its first \
-         {offered_count}; give the input of that run, or publish this one with another --state-dir"
+         {offered_count}; give the input of that run, or publish this one with another --state-dir, \
+         and the current slot as --first-slot"
     )]
     ChangedInput { path: PathBuf, offered_count: u64 },
     #[error(
         "{0} records an equal input as wholly finalized, so nothing was published; to publish it \
-         again, pass another --state-dir"
+         again, pass another --state-dir, and the current slot as --first-slot"
     )]
     RepeatedInput(PathBuf),
     #[error(
@@ -71,6 +76,12 @@ pub enum PublishError {
          {nonce_path} if no payload from that slot on is of this input"
     )]
     RestoredDirectory { slot: Slot, nonce_path: PathBuf },
+    #[error(
+        "slot {0} includes this key's payload with the start of the input, from a run that the state \
+         directory does not know; give that run's --state-dir, or pass a --first-slot after that run \
+         to publish the whole input again"
+    )]
+    EarlierRun(Slot),
     #[error("cannot use {path}: {cause}")]
     NonceFile { path: PathBuf, cause: io::Error },
     #[error("cannot prove finality: {0}")]
@@ -258,12 +269,12 @@ async fn publish_input(
     if bid_value < MIN_PUBLISHER_BID_VALUE {
         return Err(PublishError::BidValue(bid_value));
     }
-    let PublishOptions { state_directory, trusted_root } = options;
+    let PublishOptions { state_directory, trusted_root, first_slot } = options;
     let disk = Arc::new(OsDisk::open(&state_directory).map_err(PublishError::StateDirectory)?);
     let mut input = Input { contents, next_item: None };
     let Some(first_item) = input.read_batch(1).await?.pop() else { return Ok(Publication(None)) };
     let (path, seed) = locate_progress(&signer, &state_directory, &first_item, is_packed);
-    input.next_item = Some(Ok(first_item));
+    input.next_item = Some(Ok(first_item.clone()));
     let file = ProgressFile { path, _directory: disk.clone() };
     let progress =
         read_progress(&file.path, config.genesis_time).map_err(|it| file.describe_error(it))?;
@@ -298,9 +309,36 @@ async fn publish_input(
     let trusted_roots = Some(trusted_roots);
     let driver =
         Driver { signer: signer.into(), policy, source: spool.clone(), nodes, trusted_roots };
+    let is_new_input = progress.offered_count == 0 && progress.completed_inputs.is_empty();
+    let ((headers, proven_headers), searched_directory) =
+        (watch::channel(Default::default()), directory.clone());
     let published_input = PublishedInput { progress, directory };
-    let link = InputLink { input: published_input, status, save_progress };
+    let link = InputLink { input: published_input, status, headers, save_progress };
     let read_input = async {
+        if is_new_input {
+            let slots = searched_directory.earlier_slots.clone().unwrap_or(0..Slot::MAX);
+            let (input_start, slots) =
+                (InputStart::new(first_item, is_packed), slots.start.max(first_slot)..slots.end);
+            let search = Search::new(
+                driver.signer.clone(),
+                searched_directory.clone(),
+                &driver.nodes,
+                input_start,
+                slots.clone(),
+            );
+            match search.find_input(proven_headers).await {
+                SearchResult::Found(slot) => return Err(PublishError::EarlierRun(slot)),
+                SearchResult::Absent(earlier_slots) if slots == (0..Slot::MAX) => {
+                    let (earlier_slots, path) = (Some(earlier_slots), nonce_path.clone());
+                    let state = DirectoryState { earlier_slots, ..searched_directory };
+                    run_blocking(move || {
+                        state.save(&path).map_err(|cause| PublishError::NonceFile { path, cause })
+                    })
+                    .await?;
+                }
+                SearchResult::Absent(_) => {}
+            }
+        }
         let result = fill_spool(&spool, &mut input, &status_sender, offered_count).await;
         status_sender.send_modify(|status| status.has_ended = true);
         Ok(result)

@@ -1,5 +1,8 @@
 //! Generates payloads and signs the bids, envelopes and seals for them.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cassowary_api::schema::BidParent;
 use cassowary_shards::{compute_shard_root, encrypt_envelope};
@@ -11,6 +14,7 @@ use cassowary_types::{
     SignedExecutionPayloadEnvelope, SignedPayloadSeal, Slot, TreeHash, VariableList,
     compute_key_hash,
 };
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -129,5 +133,28 @@ impl PayloadSigner {
             body: [seal.as_ssz_bytes(), ciphertext].concat().into(),
             key: SealKey { seal, key },
         })
+    }
+}
+
+/// Recognizes a key's bids among many valid blocks, with one signature for each builder index.
+pub struct BidMatcher {
+    signer: Arc<PayloadSigner>,
+    /// Whether each index is the key's. All branches agree on that.
+    indices: Mutex<HashMap<u64, bool>>,
+}
+
+impl BidMatcher {
+    pub fn new(signer: Arc<PayloadSigner>) -> Self {
+        Self { signer, indices: Mutex::default() }
+    }
+
+    pub fn is_own_bid(&self, bid: &SignedExecutionPayloadBid) -> bool {
+        self.is_own_bid_with_root(&bid.message, bid.signature.tree_hash_root())
+    }
+
+    pub fn is_own_bid_with_root(&self, bid: &ExecutionPayloadBid, signature_root: Root) -> bool {
+        let has_signed = || self.signer.has_signed_with_root(bid, signature_root);
+        // The genesis block has an unsigned bid.
+        bid.slot > 0 && *self.indices.lock().entry(bid.builder_index).or_insert_with(has_signed)
     }
 }

@@ -151,7 +151,7 @@ async fn publisher_signs_nothing_without_a_usable_trusted_root() {
         );
     }
     let mut command = network.create_command(&[network.get_url()], &["a"]);
-    let _builder = command.arg("--accept-old-checkpoint").spawn().unwrap();
+    let _builder = command.args(["--accept-old-checkpoint", NO_SEARCH_OPTION]).spawn().unwrap();
     network.serve_until_found(|it| it.node.bids.first().copied()).await;
 }
 

@@ -64,8 +64,13 @@ async fn publisher_with_a_slow_clock_bids_in_time() {
     config.save(&network.get_path("network.toml")).unwrap();
     let bid_slot = Arc::new(AtomicU64::new(0));
     let shared = (network.get_url(), bid_slot.clone());
+    let mut genesis = network.node.client.get_genesis().await.unwrap();
+    genesis.genesis_time = config.genesis_time;
     let answer_request = async move |request: Request| {
         let (url, bid_slot) = shared;
+        if request.uri().path().ends_with("/genesis") {
+            return json!({ "data": genesis }).to_string().into_response();
+        }
         if let Some((_, slot)) = request.uri().path().split_once("/parents/") {
             bid_slot.store(slot.parse().unwrap(), Ordering::SeqCst);
         }
@@ -100,7 +105,8 @@ async fn large_payload_is_revealed_after_an_outage_of_one_slot() {
             forward_request(&url, request).await
         };
         let url = start_server(Router::new().fallback(answer_request)).await;
-        let _builder = network.spawn_builder(&vec![url; node_count], &[&"a".repeat(300_000)]);
+        let _builder =
+            network.spawn_builder_without_search(&vec![url; node_count], &[&"a".repeat(300_000)]);
         let bid = network.serve_until_found(TestNetwork::find_bid).await;
         network.add_block_with_bid(bid);
         let end_slot = network.read_slot() + 4;
@@ -128,7 +134,7 @@ async fn hanging_upload_is_hedged_through_another_node() {
     };
     let url = start_server(Router::new().fallback(answer_request)).await;
     let line = String::from_iter((0..600_000).map(|_| rand::random_range('!'..='~')));
-    let _builder = network.spawn_builder(&vec![url; 3], &[&line]);
+    let _builder = network.spawn_builder_without_search(&vec![url; 3], &[&line]);
     let bid = network.serve_until_found(TestNetwork::find_bid).await;
     network.add_block_with_bid(bid);
     network.await_reveal().await;
@@ -152,7 +158,7 @@ async fn payload_is_revealed_while_the_event_stream_is_half_open() {
         response
     };
     let url = start_server(Router::new().fallback(answer_request)).await;
-    let _builder = network.spawn_builder(&[url], &["a"]);
+    let _builder = network.spawn_builder_without_search(&[url], &["a"]);
     let find_bid =
         |it: &TestNetwork| it.find_bid().filter(|_| has_read_head.load(Ordering::SeqCst));
     let bid = network.serve_until_found(find_bid).await;

@@ -41,6 +41,7 @@ use crate::light_client::{create_client_command, start_server};
 use crate::light_client_faults::start_proxy;
 
 const BUILDER_INDEX: u64 = 1;
+const NO_SEARCH_OPTION: &str = "--first-slot=1000000000";
 const SLOT_MS: u64 = 100;
 /// A proposer builds its own payload after this many slots without a bid, or without a reveal.
 const MAX_WAIT_SLOTS: u64 = 5;
@@ -117,6 +118,11 @@ impl TestNetwork {
 
     fn spawn_builder(&self, urls: &[String], lines: &[&str]) -> Child {
         self.create_command(urls, lines).spawn().unwrap()
+    }
+
+    /// For a chain that gets no block before the first bid, which the search for earlier runs would await.
+    fn spawn_builder_without_search(&self, urls: &[String], lines: &[&str]) -> Child {
+        self.create_command(urls, lines).arg(NO_SEARCH_OPTION).spawn().unwrap()
     }
 
     fn read_log(&self) -> String {

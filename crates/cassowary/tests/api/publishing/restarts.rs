@@ -32,7 +32,7 @@ async fn restarts_continue_the_same_input_and_refuse_a_changed_one() {
 async fn restarted_builder_reveals_its_earlier_bid_and_excludes_a_second_process() {
     let (mut network, lines) = (TestNetwork::start(2000).await, ["a"]);
     let urls = [network.get_url()];
-    let mut builder = network.spawn_builder(&urls, &lines);
+    let mut builder = network.spawn_builder_without_search(&urls, &lines);
     let bid = network.serve_until(TestNetwork::find_saved_bid).await.unwrap();
     let status = network.spawn_builder(&urls, &lines).wait().await.unwrap();
     assert!(status.code() == Some(1) && network.read_log().contains("in use"));
@@ -100,7 +100,7 @@ async fn builder_warns_until_a_majority_of_the_sync_committee_signs() {
 }
 
 #[tokio::test]
-async fn genesis_time_on_which_all_nodes_agree_is_accepted() {
+async fn publisher_whose_nodes_are_all_of_another_launch_bids_nothing() {
     let mut network = TestNetwork::start(SLOT_MS).await;
     let (url, mut genesis) = (network.get_url(), network.node.client.get_genesis().await.unwrap());
     genesis.genesis_time += 1;
@@ -109,6 +109,8 @@ async fn genesis_time_on_which_all_nodes_agree_is_accepted() {
         _ => forward_request(&url, request).await,
     };
     let url = start_server(Router::new().fallback(answer_request)).await;
-    let builder = network.spawn_builder(&[url], &["a"]);
-    network.expect_success(builder, &["a"]).await;
+    let mut builder = network.spawn_builder(&[url], &["a"]);
+    network.run_until(|_| builder.try_wait().unwrap().is_some()).await;
+    assert_eq!((builder.wait().await.unwrap().code(), network.node.bids.len()), (Some(1), 0));
+    assert!(network.read_log().contains("genesis_time is"), "{}", network.read_log());
 }

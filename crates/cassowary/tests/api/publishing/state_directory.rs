@@ -42,8 +42,34 @@ async fn completed_input_is_refused_and_others_with_its_first_message_are_publis
         network.expect_success(builder, &expected).await;
         network.expect_refusal(&lines, "records an equal input").await;
     }
-    let builder = network.create_command(&urls, &lines).arg("--state-dir=other").spawn().unwrap();
-    network.expect_success(builder, &[&expected[..], &lines].concat()).await;
+    let mut command = network.create_command(&urls, &lines);
+    command.args(["--state-dir=other", &format!("--first-slot={}", network.read_slot())]);
+    network.expect_success(command.spawn().unwrap(), &[&expected[..], &lines].concat()).await;
+}
+
+#[tokio::test]
+async fn lost_directory_refuses_an_earlier_input_also_after_a_new_one() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c"]);
+    network.kill_builder_after(&lines, 2).await;
+    std::fs::remove_dir_all(network.get_path("key.json.state")).unwrap();
+    // The lost payloads are unfinalized in the first refusal, and finalized in the second.
+    network.expect_refusal(&lines, "with the start of the input").await;
+    let builder = network.spawn_builder(&[network.get_url()], &["x"]);
+    network.expect_success(builder, &["a", "b", "x"]).await;
+    network.expect_refusal(&lines, "with the start of the input").await;
+}
+
+#[tokio::test]
+async fn lost_directory_refuses_an_earlier_stream_and_publishes_another() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    for (line, expected_code, expected_count) in [("a", 0, 1), ("a", 1, 1), ("b", 0, 2)] {
+        let mut command = network.create_command(&[network.get_url()], &[line]);
+        let mut builder = command.args(["--pack", "--keep-progress"]).spawn().unwrap();
+        network.run_until(|_| builder.try_wait().unwrap().is_some()).await;
+        let actual = (builder.wait().await.unwrap().code(), network.included.len());
+        assert_eq!(actual, (Some(expected_code), expected_count), "{}", network.read_log());
+        std::fs::remove_dir_all(network.get_path("key.json.state")).unwrap();
+    }
 }
 
 #[tokio::test]
