@@ -10,7 +10,7 @@ and stores that. One such answer put a follower on another chain for good ([F707
 | Stall once a builder extends the rejected block | Rejected: two bids halt every follower and builder, and no honest block can then disprove them. |
 | Skip at once, and hold back only finality | Chosen. `latest` may be revised anyway. |
 | Settle by the count of all later payloads | Rejected: a misjudging builder that wins the slots outvotes the others with its own blocks. Own blocks now count for nothing. |
-| Always require a block of another builder | Rejected: one invalid bid would stop `finalized` at the highest bidder, and on every network with one builder. This leaves [F870](bugs/F870-undisputed-false-invalid.md). |
+| Always require a block of another builder | First rejected, since one invalid bid would stop `finalized` at the highest bidder. That left [F870](bugs/F870-undisputed-false-invalid.md). Chosen, with slots that the connector leaves to other builders. |
 
 A rejection is repeated directly after the client has executed a sibling, since that shows a client that can read the parent's state and write. It is also the last moment at which the parent is the head:
 by its source, EthereumJS answers `SYNCING` for a parent that has left its cache and lies over 128 blocks back. Further rechecks leave the head alone, and take at most a fifth of the client's time.

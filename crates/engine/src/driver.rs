@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use alloy_primitives::Address;
 use cassowary_api::client::ApiClient;
-use cassowary_node::builder::{BuilderKey, FixedPolicy, run_builder_with_source};
+use cassowary_node::builder::{
+    BidMatcher, BuilderKey, FixedPolicy, PayloadSigner, run_builder_with_source,
+};
 use cassowary_storage::{OsDisk, create_directory_durably};
 use cassowary_types::{NetworkConfig, Root, read_system_time};
 use futures::future::BoxFuture;
@@ -105,6 +107,9 @@ pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineErro
     let (requests, build_requests) = mpsc::channel(1);
     // The builder has a task of its own, so that no check of a large payload delays a reveal.
     let mut builder = JoinSet::new();
+    let own_bids = (build.as_ref()).map(|it| {
+        BidMatcher::new(PayloadSigner { config: network.clone(), key: it.key.clone() }.into())
+    });
     if let Some(BuildOptions { key, policy, .. }) = build {
         create_directory_durably(&directory).map_err(|it| describe_error(it.into()))?;
         let (source, nodes) = (Arc::new(EngineSource { directory, requests }), vec![node.clone()]);
@@ -113,7 +118,7 @@ pub async fn run_engine(options: EngineOptions) -> Result<Infallible, EngineErro
     let (views, stored_roots) = (watch::Sender::new(None), watch::Sender::new(Root::ZERO));
     let receivers = (views.subscribe(), stored_roots.subscribe());
     let node = node.with_progress_timeout(node::PROGRESS_TIMEOUT);
-    let driver = Driver { rules: Arc::new(rules), node: &node, client: &client };
+    let driver = Driver { rules: Arc::new(rules), node: &node, client: &client, own_bids };
     tokio::select! {
         error = node::watch_node(&node, &network, node::Announcements { views, stored_roots }) => Err(error),
         result = driver.run_machine(machine, receivers, build_requests) => result.map_err(describe_error),
@@ -128,6 +133,7 @@ struct Driver<'a> {
     rules: Arc<DerivationRules>,
     node: &'a ApiClient,
     client: &'a EngineClient,
+    own_bids: Option<BidMatcher>,
 }
 
 impl Driver<'_> {
@@ -147,7 +153,12 @@ impl Driver<'_> {
             for action in actions {
                 match action {
                     Action::SendToNode { id, request } => {
-                        let result = node::send_request(self.node, request, self.rules.clone());
+                        let result = node::send_request(
+                            self.node,
+                            request,
+                            self.rules.clone(),
+                            self.own_bids.as_ref(),
+                        );
                         tasks.push(result.map(move |it| Ok(Event::from_result(id, it))).boxed());
                     }
                     Action::SendToClient { id, request } => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cassowary_api::BlockId;
 use cassowary_api::client::{ApiClient, ClientError, Event};
 use cassowary_api::schema::EventTopic;
+use cassowary_node::builder::BidMatcher;
 use cassowary_types::{NetworkConfig, Root, TreeHash};
 use tokio::sync::watch;
 
@@ -28,10 +29,14 @@ pub async fn send_request(
     node: &ApiClient,
     request: NodeRequest,
     rules: Arc<DerivationRules>,
+    own_bids: Option<&BidMatcher>,
 ) -> Result<Response, ClientError> {
     match request {
         NodeRequest::Block(id) => {
-            Ok(Response::Block(BlockSummary::new(&node.get_block(id).await?.message)))
+            let block = node.get_block(id).await?.message;
+            let has_own_bid =
+                own_bids.is_some_and(|it| it.is_own_bid(&block.body.signed_execution_payload_bid));
+            Ok(Response::Block(BlockSummary::new(&block, has_own_bid)))
         }
         NodeRequest::Payload(slot) => {
             let payload = node.get_envelope(BlockId::Slot(slot)).await?.message.payload;

@@ -103,7 +103,9 @@ impl EngineMachine {
     }
 
     fn start_build(&mut self, build_id: u64, context: PayloadContext) -> Result<(), StoreError> {
-        if !self.path.rules.may_extend(context.parent, context.slot) {
+        if !self.path.rules.may_extend(context.parent, context.slot)
+            || self.is_slot_yielded(context.slot)
+        {
             self.finish_build(build_id, None);
         } else if let Some(forkchoice) = self.plan_forkchoice(context.parent)? {
             let attributes = self.path.rules.create_attributes(&context, self.fee_recipient);

@@ -214,8 +214,9 @@ impl EngineMachine {
                 let context = self.path.get_context(index);
                 let decoded = payload.block.clone().ok();
                 let mut skipped = self.path.create_skip(index, decoded.as_deref());
-                skipped.is_own = decoded
-                    .is_some_and(|it| self.built_hashes.contains(&it.get_fields().block_hash));
+                skipped.is_own = self.path.get_block(index).has_own_bid
+                    || decoded
+                        .is_some_and(|it| self.built_hashes.contains(&it.get_fields().block_hash));
                 match payload.block.and_then(|it| rules.check_context(&context, &it).map(|()| it)) {
                     Ok(block) => Some((block, Some(skipped))),
                     Err(reason) => {

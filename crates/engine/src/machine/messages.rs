@@ -40,10 +40,12 @@ pub struct BlockSummary {
     pub parent: BidParent,
     pub payload_hash: Root,
     pub randao_reveal: Signature,
+    /// The connector's builder key has signed the bid.
+    pub has_own_bid: bool,
 }
 
 impl BlockSummary {
-    pub fn new(block: &BeaconBlock) -> Self {
+    pub fn new(block: &BeaconBlock, has_own_bid: bool) -> Self {
         let bid = &block.body.signed_execution_payload_bid.message;
         let (parent_block_root, parent_payload_hash) = (block.parent_root, bid.parent_payload_hash);
         Self {
@@ -52,6 +54,7 @@ impl BlockSummary {
             parent: BidParent { parent_block_root, parent_payload_hash },
             payload_hash: bid.payload_hash,
             randao_reveal: block.body.randao_reveal,
+            has_own_bid,
         }
     }
 }

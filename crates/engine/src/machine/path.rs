@@ -150,7 +150,7 @@ impl Path {
         let Some(sibling_slot) = rejection.sibling_slot else { return false };
         let is_current = self.head_status.is_some() && self.iter_undecided().next().is_none();
         rejection.outcome.is_repeated
-            && !rejection.is_disputed()
+            && rejection.is_supported()
             && sibling_slot < self.finalized.0
             && (is_current || self.get_derived_slot() >= sibling_slot + EVIDENCE_SLOT_COUNT)
     }

@@ -1,8 +1,8 @@
 //! Keeps a false `INVALID` out of finality. A client also gives that answer when its disk is full or damaged.
 //!
 //! A rejected payload is skipped at once, but the anchor stays before it until the rejection is settled:
-//! the client has repeated it after it has executed another child of the same parent, and either no builder
-//! has extended the rejected block, or other builders have extended the derived chain more often.
+//! the client has repeated it after it has executed another child of the same parent, and other builders have
+//! extended the derived chain more often than the rejected block. The connector leaves them slots for that.
 //! Until then the client is asked again, and `VALID` replaces the outcomes from that payload on.
 
 use std::collections::HashMap;
@@ -58,8 +58,14 @@ impl Rejection {
         self.block_hashes.len() - usize::from(!self.outcome.is_own)
     }
 
-    pub fn is_disputed(&self) -> bool {
-        self.count_dissent() >= self.support_count.max(1)
+    /// Returns whether the clients of other builders confirm the verdict.
+    pub fn is_supported(&self) -> bool {
+        self.support_count > self.count_dissent()
+    }
+
+    /// Returns whether it holds finality until other builders or the operator confirm it.
+    fn lacks_support(&self) -> bool {
+        !self.is_supported() && (self.sibling_slot.is_some() || self.count_dissent() > 0)
     }
 
     /// Returns whether the client has to judge the block again once it has executed the sibling.
@@ -83,12 +89,22 @@ impl EngineMachine {
         Some(rejection.outcome.head.number)
     }
 
+    /// Returns whether the connector bids nothing for `slot`, so that another builder can support or dispute
+    /// a rejection. The intervals double, since there may be no other builder.
+    pub(super) fn is_slot_yielded(&self, slot: Slot) -> bool {
+        // A second has at most one execution block.
+        let slot_count = 1000u64.div_ceil(self.path.rules.network.slot_duration_ms);
+        let rejections = self.path.get_rejections().iter().filter(|it| !it.is_supported());
+        (rejections.filter_map(|it| it.sibling_slot))
+            .any(|sibling_slot| (slot.saturating_sub(sibling_slot) / slot_count).is_power_of_two())
+    }
+
     /// Returns `None` if no recheck of `rejection` is planned.
     fn find_recheck_time(&self, rejection: &Rejection) -> Option<Duration> {
         let entry = self.rechecks.entries.get(&rejection.outcome.root);
         let (time, count) = entry.copied().unwrap_or_default();
         let is_open = !rejection.outcome.is_repeated && count <= MAX_RECHECK_INTERVAL_SLOTS.ilog2();
-        (is_open || rejection.is_disputed()).then_some(time.max(self.rechecks.idle_end_time))
+        (is_open || rejection.lacks_support()).then_some(time.max(self.rechecks.idle_end_time))
     }
 
     /// Returns the recheck that is due for a client that has the block `executed`.
@@ -108,19 +124,21 @@ impl EngineMachine {
     /// Requests a poll for the next recheck, and warns of a dispute.
     pub(super) fn poll_rejections(&mut self) {
         let rejections = self.path.get_rejections();
-        if let Some(first) = rejections.first() {
-            let time = rejections.iter().filter_map(|it| self.find_recheck_time(it));
-            let time = time.filter(|time| *time > self.now).min();
-            self.wake_time = self.wake_time.min(time.unwrap_or(Duration::MAX));
-            let rejection = rejections.iter().find(|it| it.is_disputed()).unwrap_or(first);
-            if rejection.is_disputed() && self.now >= self.warning_time {
-                let Outcome { slot, block_hash, .. } = rejection.outcome;
-                self.warn_of_stall(&format!(
-                    "finality waits: the client rejects the block {block_hash} of slot {slot}, which \
-                     a builder takes as valid; restart the client, or start it with an empty \
-                     database; if other clients reject it too, pass --confirm-invalid {block_hash}"
-                ));
-            }
+        let times = rejections.iter().filter_map(|it| self.find_recheck_time(it));
+        self.wake_time = times.filter(|time| *time > self.now).fold(self.wake_time, Duration::min);
+        let is_overdue = |it: &&Rejection| {
+            it.lacks_support()
+                && (it.count_dissent() > 0 || it.sibling_slot < Some(self.path.finalized.0))
+        };
+        if let Some(rejection) = rejections.iter().find(is_overdue)
+            && self.now >= self.warning_time
+        {
+            let Outcome { slot, block_hash, .. } = rejection.outcome;
+            self.warn_of_stall(&format!(
+                "finality waits: the client rejects the block {block_hash} of slot {slot}, and other \
+                 builders do not confirm that; restart the client, or start it with an empty \
+                 database; if other clients reject it too, pass --confirm-invalid {block_hash}"
+            ));
         }
         let store = &self.path.store;
         self.rechecks.entries.retain(|root, _| store.has_outcome(*root));

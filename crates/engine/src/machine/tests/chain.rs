@@ -141,7 +141,14 @@ impl ModelChain {
         let parent = BidParent { parent_block_root: Root::ZERO, parent_payload_hash: Root::ZERO };
         let (payload_hash, randao_reveal) = (Root::repeat_byte(0xff), Signature::default());
         let genesis = ModelBlock {
-            summary: BlockSummary { root, slot: 0, parent, payload_hash, randao_reveal },
+            summary: BlockSummary {
+                root,
+                slot: 0,
+                parent,
+                payload_hash,
+                randao_reveal,
+                has_own_bid: false,
+            },
             payload: ExecutionPayload::default(),
             mix: rules.compute_initial_mix(),
             heads: [rules.get_genesis_head(); 2],
@@ -257,6 +264,7 @@ impl ModelChain {
             if is_valid { Kind::Valid } else { Kind::OldParent },
             content,
         );
+        self.blocks.get_mut(&self.view.head.root).unwrap().summary.has_own_bid = true;
         self.view.head.payload_status = PayloadStatus::Full;
     }
 
@@ -292,6 +300,7 @@ impl ModelChain {
             parent,
             payload_hash: payload.compute_hash(),
             randao_reveal,
+            has_own_bid: false,
         };
         self.blocks.insert(root, ModelBlock { summary, payload, mix, heads });
         self.view.head = Head { root, slot, payload_status: PayloadStatus::Empty };

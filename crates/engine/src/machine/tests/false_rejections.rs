@@ -18,13 +18,23 @@ fn create_misjudging_world() -> World {
     world
 }
 
-/// Has the connector build `count` blocks on its client's head, which all win their slots.
-fn add_own_blocks(world: &mut World, count: usize) {
-    for _ in 0..count {
-        let content = world.build_content();
-        world.chain.add_content(content);
+/// Has the connector build `count` blocks on its client's head, which all win their slots. A slot without
+/// its bid gets a payload of `other_kind`.
+fn add_own_blocks_beside(world: &mut World, mut count: usize, other_kind: Kind) {
+    while count > 0 {
+        match world.try_build_content() {
+            Some(content) => {
+                world.chain.add_content(content);
+                count -= 1;
+            }
+            None => world.chain.add_full_blocks([other_kind]),
+        }
         world.run_two_slots();
     }
+}
+
+fn add_own_blocks(world: &mut World, count: usize) {
+    add_own_blocks_beside(world, count, Kind::Empty);
 }
 
 fn finalize_all(world: &mut World) {
@@ -122,14 +132,14 @@ fn builders_that_extend_an_invalid_block_delay_finality_only_until_they_are_outn
 }
 
 #[test]
-fn only_builder_finalizes_after_an_invalid_block_and_after_a_dispute_once_the_operator_confirms() {
+fn only_builder_finalizes_after_an_invalid_block_once_the_operator_confirms() {
     for kinds in [&[Kind::Failing][..], &[Kind::Failing, Kind::AfterFailing]] {
         let mut world = create_finalized_world();
         world.chain.add_full_blocks(kinds.iter().copied());
         world.run_two_slots();
         add_own_blocks(&mut world, 3);
         finalize_all(&mut world);
-        assert_eq!(world.finalized_floor, if kinds.len() == 1 { 102 } else { 100 });
+        assert_eq!(world.finalized_floor, 100);
         world.invalid_hashes = Vec::from_iter(world.chain.failing_hashes.first().copied());
         world.restart_machine(world.disk.copy_synced());
         world.expect_convergence();
@@ -155,15 +165,26 @@ fn rechecks_of_an_undisputed_rejection_end() {
     assert_eq!(world.sent_numbers, [101; 6]);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The connector sees the same as after an invalid block on a network with one builder.
-    #[test]
-    #[should_panic(expected = "finality is premature")]
-    fn lasting_false_rejection_that_no_builder_disputes_is_finalized() {
+#[test]
+fn lasting_false_rejection_that_no_builder_disputes_is_not_finalized() {
+    for is_state_lost in [false, true] {
         let mut world = create_misjudging_world();
         add_own_blocks(&mut world, 2);
+        if is_state_lost {
+            world.lose_state_directory();
+        }
         finalize_all(&mut world);
+        assert_eq!((world.client.get_head().number, world.finalized_floor), (102, 100));
     }
+}
+
+#[test]
+fn highest_bidder_yields_a_slot_until_another_builder_has_confirmed_a_rejection() {
+    let mut world = create_finalized_world();
+    world.chain.add_full_blocks([Kind::Failing]);
+    world.run_two_slots();
+    add_own_blocks_beside(&mut world, 20, Kind::Valid);
+    finalize_all(&mut world);
+    assert!(world.has_converged());
+    assert_eq!((world.client.get_head().number, world.finalized_floor), (121, 120));
 }

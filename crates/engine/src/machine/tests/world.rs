@@ -136,11 +136,15 @@ impl World {
 
     /// Returns what the client builds for the slot after the head's.
     pub fn build_content(&mut self) -> Vec<u8> {
+        self.try_build_content().unwrap()
+    }
+
+    pub fn try_build_content(&mut self) -> Option<Vec<u8>> {
         let id = self.request_build(self.chain.view.head, self.chain.view.head.slot + 1);
         while !self.build_results.contains_key(&id) {
             self.run_steps(1);
         }
-        self.last_content.take().unwrap()
+        self.last_content.take()
     }
 
     /// Returns whether `branch` has a block that the client has falsely rejected.
