@@ -16,13 +16,17 @@ contradicts a known committee is refused, and is no forgery.
 
 **Cost.** A `genesis` of only others' keys takes at most 4,095 builders. Finality that is attested in a new period needs that period's update, or a bootstrap of one of its checkpoints.
 
-**A limit**, stated in `docs/promises.md`, remains for two networks of an earlier `genesis`: an optimistic update has no branch, and a single validator gives equal committees.
-`optimistic_update_is_of_the_own_network_in_one_run_and_foreign_in_another` gives a client the same bytes in two runs. Its own network has the header in one, and only the other network in the other.
-
-**No check of the update can fix it.** It has a header, the seats and their signature, and nothing else. The client's own committee has really signed that header, in the client's domain,
+**No check of an optimistic update alone can fix it.** It has a header, the seats and their signature, and nothing else. The client's own committee has really signed that header, in the client's domain,
 and the header's roots are opaque. A real header after a gap looks the same. Telling them apart takes more data: the chain of parents, which failed as below, or a branch for each header,
 which Altair's optimistic update and every released node lack. A client that required one would stop following those nodes, and a server that may omit it proves nothing. A new domain would split the running network.
 
 **Built and undone.** The client required a chain of parents from each optimistic header to a known one. On two BLS networks it printed no foreign line, against 111 of 112.
 But while 50 to 67% of the committee sign, a node keeps its last stronger finality update, so the chain grows to thousands of requests. An independent test found a client behind a
 rate limit, and a browser program of 0.4.0, 1,202 slots behind in such a stall. That harms every network. `optimistic_header_needs_no_ancestors_while_under_two_thirds_sign` guards against it.
+
+**Fix for optimistic headers.** Only a network whose proven rules show a genesis of chain version 1 can share its domain. There a header counts only if its finality update shows the client's committee, or if it is a child of the optimistic header. That takes no request, and other networks keep Altair's rule.
+`optimistic_header_of_a_network_with_the_same_keys_is_ignored_after_a_genesis_of_version_1` shows it.
+
+**Cost.** On those networks, while 50 to 67% of the committee sign, a client that misses a header waits for the next finality update.
+
+**A limit** remains for two launches with equal committees: from one genesis state of version 1, or with a single validator. `optimistic_update_is_of_the_own_network_in_one_run_and_foreign_in_another` gives a client the same bytes in two runs. All validators have then signed both chains.

@@ -153,7 +153,8 @@ fn find_committee_pair_root(update: &LightClientUpdate) -> Option<Root> {
 /// Verifies updates with Altair's rules and keeps the newest headers that they prove.
 ///
 /// Networks with the same keys have one signing domain. Finality therefore counts only if the
-/// attested state has a committee of the follower's chain. An optimistic update cannot show that.
+/// attested state has a committee of the follower's chain. An optimistic update cannot show that, so on a
+/// network that may share its domain it counts only for a child of the optimistic header.
 #[derive(Clone, Debug)]
 pub struct Follower {
     config: NetworkConfig,
@@ -380,9 +381,12 @@ impl Follower {
 
         // Altair requires half of the highest participation seen, which at the start is one seat.
         let has_majority = signer_count >= MAJORITY_SEAT_COUNT;
-        let is_new_head = has_majority && attested_header.slot > self.optimistic_header.slot;
-
         let is_of_own_chain = self.is_of_own_chain(&update);
+        let is_new_head = has_majority
+            && attested_header.slot > self.optimistic_header.slot
+            && (is_of_own_chain
+                || !self.may_share_domain()
+                || attested_header.parent_root == self.optimistic_header.tree_hash_root());
         if !is_of_own_chain && finalized_slot > self.finalized_header.slot {
             return Err(UpdateError::UnprovenChain);
         }
@@ -485,6 +489,12 @@ impl Follower {
             self.config.signature_scheme.fast_aggregate_verify(keys, message, signature);
         let is_finalized = self.find_finalized_committee(signature_period).is_some();
         require(is_signed, if is_finalized { UpdateError::Signature } else { unknown_committee })
+    }
+
+    /// Returns whether the rules prove a genesis of chain version 1. Releases before 0.5.0 gave such
+    /// networks with equal keys one signing domain.
+    fn may_share_domain(&self) -> bool {
+        self.get_rules_summary().is_some_and(|it| it.version == 0 || it.ledger_period > 0)
     }
 
     /// Returns whether the attested header of the valid `update` is provably of the follower's chain.

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use cassowary_api::client::{ApiClient, ClientError, FollowClock, FollowError};
 use cassowary_light_client::Follower;
-use cassowary_state::{BlockOptions, ChainBuilder};
+use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::{NetworkConfig, Root, SignatureScheme, read_system_time};
 use futures::StreamExt;
@@ -446,7 +446,12 @@ async fn missing_period_updates_do_not_stop_the_client() {
 
 #[tokio::test]
 async fn optimistic_header_needs_no_ancestors_while_under_two_thirds_sign() {
-    let mut builder = create_chain_builder(190);
+    let mut builder = ChainBuilder::with_options(&GenesisOptions {
+        genesis_time: read_system_time().as_secs() - 190,
+        slot_duration_ms: 1000,
+        parameters: Some(Default::default()),
+        ..GenesisOptions::default()
+    });
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let trusted_root = node.extend_chain(&mut builder, 1..=170)[63].root;
     let options = BlockOptions { sync_participation: 0.58, ..BlockOptions::default() };

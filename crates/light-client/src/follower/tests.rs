@@ -337,6 +337,28 @@ fn next_period_finality_of_a_network_with_the_same_keys_is_refused() {
     assert_eq!(process(omit_committee(chain.build_update(slot, 512))), (Ok(()), slot - 64));
 }
 
+#[test]
+fn optimistic_header_of_a_network_with_the_same_keys_is_ignored_after_a_genesis_of_version_1() {
+    let chain = MockChain::new(SignatureScheme::StandIn);
+    let foreign_chain =
+        MockChain { committee_offset: 7, ..MockChain::new(SignatureScheme::StandIn) };
+    for (version, ledger_period) in [(0, 0), (2, 1)] {
+        let mut follower = chain.start_follower(32);
+        follower.trust.rules =
+            Some((32, RulesSummary { version, ledger_period, ..Default::default() }));
+        let mut process = |update| {
+            follower.process_update(update, CURRENT_SLOT).unwrap();
+            follower.get_optimistic_header().slot
+        };
+        assert_eq!(process(omit_both(foreign_chain.build_update(300, 512))), 32);
+        let parent = omit_committee(chain.build_update(200, 512));
+        let mut child = omit_both(chain.build_update(201, 512));
+        child.attested_header.beacon.parent_root = parent.attested_header.beacon.tree_hash_root();
+        child.sync_aggregate = chain.sign_header(&child.attested_header.beacon, 300);
+        assert_eq!([parent, child].map(process), [200, 201]);
+    }
+}
+
 /// A limit of `docs/promises.md`. In one run, period 1 has no finality, and only half of its committee signs. In
 /// the other, that half signs an invented state, and the server withholds the update of the whole committee.
 #[test]
