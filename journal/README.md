@@ -574,7 +574,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F706](bugs/F706-finalized-block-lowered.md): The connector lowered the client's finalized block to genesis
 - [F707](bugs/F707-false-invalid-is-final.md): One false `INVALID` put a follower on another chain
 - [F749](bugs/F749-connector-repeats-a-request.md): The connector repeated a failing request for ever
-- [F870](bugs/F870-undisputed-false-invalid.md): A lasting false `INVALID` that no builder disputes is finalized (open)
+- [F870](bugs/F870-undisputed-false-invalid.md): A lasting false `INVALID` that no builder disputed was finalized (fixed)
 - [F871](bugs/F871-client-ignores-an-ancestor-head.md): A client that ignores an update to an ancestor cannot build after a reorganization (open)
 - [F701](bugs/F701-isolated-node-never-expires.md): A node that is cut off never expired (fixed)
 - [F702](bugs/F702-churn-upgrade-keeps-trust-period.md): An upgrade of the churn limit did not shorten the trust period (fixed)
@@ -666,4 +666,5 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F950](bugs/F950-start-states-stay-in-memory.md): A node never freed the states of its start
 - [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (open)
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
+- [K114](bugs/K114-balance-beyond-the-trust-period.md): `wallet balance` answered from an expired root (fixed)
 - [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes
