@@ -184,5 +184,6 @@ Cells below are the full head's p50; p99 in ms. The runs on processes also have 
 On the cluster, the wait for the PTC fell only from 137 to 119 ms. A network of that size has few sums and hops, and its hosts were not saturated. The model was not run at 10,000 nodes.
 In one run of 36 processes, half of them release 0.6.0, no check failed, and the full head took 132; 167.
 
-**Cost.** Anyone can claim to be in the backbone, and two of a leaf's four providers follow that claim. If a fifth of the relays are faulty and all claim it, 1.2% of the leaves have no honest provider by calculation,
-against 0.16% before. They depend on announcements, about 2 s late, until they have replaced the silent providers. Without a majority, each leaf on a vote's path adds up to 250 ms.
+**Cost.** Anyone can claim to be in the backbone, and two of a leaf's four providers follow that claim. If a fifth of the relays are faulty and all claim it, a first calculation gave 1.2% of the leaves no honest provider,
+against 0.16% before. It took the four choices as independent, but they share one ranking, so a leaf always has its best-ranked peer. Of 4,001 real selections among 24 equally near peers, 7 had no honest provider.
+A fifth provider made that 1, and was not kept. Faulty relays that mix their claims were not tried. Such leaves depend on announcements, about 2 s late, until they have replaced the silent providers. Without a majority, each leaf on a vote's path adds up to 250 ms.

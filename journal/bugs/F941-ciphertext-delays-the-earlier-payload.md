@@ -13,3 +13,4 @@ Cancelling the push would let a builder that trickles its payload delay the next
 **Cost.** Such a builder can postpone the repairs of the next ciphertext until its key.
 
 **Tests.** `ciphertext_is_not_repaired_while_an_earlier_payload_arrives`, `payload_counts_as_arriving_only_while_it_would_be_complete_within_a_slot`.
+The rest shows in `known_issues::pushed_ciphertext_delays_an_earlier_payload_on_a_full_downlink`: 12.8 s instead of 9.8 at 10 Mbit/s.

@@ -87,7 +87,9 @@ fn measure_delays(mut network: TestNetwork, topic: Topic, byte_count: usize) -> 
                 if let NetworkEvent::Gossip { body, .. } = event
                     && let Some(index) = payloads.iter().position(|it| it.1 == body)
                 {
-                    delays[index][node_index] = time - payloads[index].0;
+                    // These nodes accept a header again after they have forgotten its payload.
+                    let delay = &mut delays[index][node_index];
+                    *delay = (time - payloads[index].0).min(*delay);
                 }
             }
         }
@@ -209,6 +211,19 @@ fn relays_that_overestimate_their_uplinks_make_no_fast_node_miss_a_payload() {
     check_slow_uplinks(build_trees_on_fast_links, SLOT_DURATION / 2);
 }
 
+/// With these seeds, all sources of a fast node have queues of their own.
+#[test]
+fn queues_of_all_sources_do_not_postpone_a_repair_without_end() {
+    for seed in [31, 51, 87, 99, 105] {
+        for delays in measure_beside_slow_uplinks(build_trees_on_fast_links, seed) {
+            assert!(
+                delays[..3].iter().all(|it| *it < SLOT_DURATION / 2),
+                "seed {seed}: {delays:?}"
+            );
+        }
+    }
+}
+
 #[test]
 fn history_upload_pauses_while_a_large_payload_arrives() {
     let links = [AccessLink::DATA_CENTRE; 3];
@@ -227,13 +242,31 @@ fn history_upload_pauses_while_a_large_payload_arrives() {
 mod known_issues {
     use super::*;
 
-    /// It passes only while the bug shows. See `journal/bugs/F930-overestimated-uplinks-delay-fast-nodes.md`.
+    /// It passes only while the bug shows. See `journal/bugs/F941-ciphertext-delays-the-earlier-payload.md`.
     #[test]
-    fn relays_that_overestimate_their_uplinks_delay_a_distant_fast_node() {
-        let is_late = |delays: &Vec<Duration>| delays[..3].iter().any(|it| *it > SLOT_DURATION / 2);
-        let measure = |seed| measure_beside_slow_uplinks(build_trees_on_fast_links, seed);
-        assert!(
-            [31, 37, 51, 81, 87, 99, 105, 119].into_iter().flat_map(measure).any(|it| is_late(&it))
-        );
+    fn pushed_ciphertext_delays_an_earlier_payload_on_a_full_downlink() {
+        let [alone, beside_ciphertext] = [false, true].map(|has_ciphertext| {
+            let links =
+                [AccessLink::DATA_CENTRE; 6].into_iter().chain([AccessLink::new(10.0, 4.0, 0.0)]);
+            let mut network = build_trees(Topology::new_regional(links, Region::Europe, 1));
+            let mut bytes = vec![0; 10 << 20];
+            StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
+            let (start_time, payload) =
+                (network.now, create_payload(Topic::Payload, 0, bytes.clone()));
+            let command = NetworkCommand::Publish { topic: Topic::Payload, body: payload.clone() };
+            network.send_command(0, ChannelId::Live, command);
+            network.run_for(4 * SECOND);
+            if has_ciphertext {
+                let (topic, body) =
+                    (Topic::SealedPayload, create_payload(Topic::SealedPayload, 1, bytes));
+                network.send_command(0, ChannelId::Live, NetworkCommand::Publish { topic, body });
+            }
+            network.run_for(2 * SLOT_DURATION);
+            let mut events = network.nodes[6].events.iter();
+            let event = events
+                .find(|it| matches!(&it.1, NetworkEvent::Gossip { body, .. } if *body == payload));
+            event.unwrap().0 - start_time
+        });
+        assert!(beside_ciphertext > alone + SECOND, "{alone:?}, {beside_ciphertext:?}");
     }
 }

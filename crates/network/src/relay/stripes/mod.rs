@@ -391,7 +391,8 @@ impl Relay {
             metrics::counter!("cassowary_relay_duplicate_pieces_total").increment(1);
             return Ok(());
         }
-        transfer.update_lag(|index| self.peers.get(&index).map(|peer| peer.inbound_delay), now);
+        let get_inbound_delay = |index| self.peers.get(&index).map(|peer| peer.inbound_delay);
+        transfer.update_lag(sender, get_inbound_delay, now);
         let is_complete = transfer.is_complete();
         self.update_transfer(id, now, |_| ());
         if is_complete && !was_complete {

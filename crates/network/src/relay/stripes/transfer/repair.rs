@@ -33,6 +33,9 @@ const LAG_FREE_SLOWDOWN: u32 = 2;
 /// Shards meet a *shared queue* if the last frames of all their sources, and of this many, have waited this long.
 const MIN_SHARED_QUEUE_SOURCE_COUNT: usize = 3;
 const MIN_SHARED_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// Slow sources look like a shared queue. The first incomplete stripe is therefore a *probe*, which gets at most this
+/// lag. If its repair meets no queue, a longer lag ends.
+const MAX_PROBE_LAG: Duration = Duration::from_millis(500);
 /// A transfer that has half of its shards and gets no further one for this time is *idle*. A queue would keep
 /// delivering, so the rest is behind failed relays, and the allowances for queues do not apply.
 const IDLE_DURATION: Duration = Duration::from_millis(400);
@@ -68,6 +71,8 @@ struct Stripe {
     expected_at: Timestamp,
     stall_count: u32,
     is_late_at_parent: bool,
+    /// See `MAX_PROBE_LAG`.
+    is_probe: bool,
     /// The peer that is asked at the first stall, with its link's delay.
     backup: Option<(PeerIndex, Cost)>,
 }
@@ -127,6 +132,7 @@ impl Progress {
                     .map_or(now.saturating_sub(timeout), |_| now + HEADER_LEAD + delay),
                 stall_count: 0,
                 is_late_at_parent: false,
+                is_probe: false,
                 backup: backups[stripe],
             }
         });
@@ -175,12 +181,13 @@ impl Progress {
 
     /// Returns the time from which the timeout of `stripe` runs. A stripe without a source gains nothing by waiting.
     fn get_due_time(&self, stripe: &Stripe) -> Timestamp {
+        let lag = if stripe.is_probe { self.lag.min(MAX_PROBE_LAG) } else { self.lag };
         stripe.expected_at
             + match (stripe.status, stripe.stall_count, stripe.parent) {
                 _ if self.is_idle => Duration::ZERO,
                 (Status::Queried, ..) | (_, 0, None) => Duration::ZERO,
-                (_, 0, _) => self.lag * 2 + self.sealed_extension,
-                _ => self.lag,
+                (_, 0, _) => lag * 2 + self.sealed_extension,
+                _ => lag,
             }
     }
 
@@ -210,13 +217,15 @@ impl Transfer {
         self.progress.timeout_extension = timeout_extension;
     }
 
-    /// Call it after each new shard. A payload fills a queue before round trips show it.
+    /// Call it after each new shard, with its `sender`. A payload fills a queue before round trips show it.
     pub fn update_lag(
         &mut self,
+        sender: PeerIndex,
         get_inbound_delay: impl Fn(PeerIndex) -> Option<Duration> + Copy,
         now: Timestamp,
     ) {
         let sources = self.exchanges.iter().filter(|(_, exchange)| exchange.delivered_count > 0);
+        let probes = self.progress.select_stripes(|it| it.is_probe);
         let mut delays = sources.filter_map(move |(peer, _)| get_inbound_delay(*peer));
         if delays.clone().count() >= MIN_SHARED_QUEUE_SOURCE_COUNT
             && delays.all(|delay| delay >= MIN_SHARED_QUEUE_DELAY)
@@ -224,6 +233,15 @@ impl Transfer {
         {
             let duration = compute_upload_time(self.progress.received_bytes) * LAG_FREE_SLOWDOWN;
             self.progress.lag = now.saturating_sub(started_at + HEADER_LEAD + duration);
+            let incomplete = collect_stripes(self.layout, self.missing.ones());
+            if let Some(stripe) = iter_stripes(incomplete).next() {
+                self.progress.stripes[stripe].is_probe = true;
+            }
+        } else if self.progress.lag > MAX_PROBE_LAG
+            && self.exchanges.get(&sender).is_some_and(|it| it.sent_requests & probes != 0)
+            && get_inbound_delay(sender).is_some_and(|delay| delay < MIN_SHARED_QUEUE_DELAY)
+        {
+            self.progress.lag = Duration::ZERO;
         }
     }
 
