@@ -2,6 +2,7 @@
 //!
 //! Invariant: an account's operations have consecutive nonces from the head state's on, and its balance
 //! covers them together. Every pooled operation can therefore pay its fee, and a flood costs its sender.
+//! Deposits that wait for space in the state's queue pay nothing meanwhile, so they rank below all others.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -78,15 +79,21 @@ impl QueueKey {
     }
 }
 
-/// Higher is better: the fee for each signature, then a low index in the sender's queue, so that senders
-/// with equal fees take turns, then an early arrival.
-type Rank = (Gwei, Reverse<usize>, Reverse<u64>);
+/// Whether the deposit queue has space for an operation, and its fee for each signature.
+type Priority = (bool, Gwei);
+const MAX_PRIORITY: Priority = (true, Gwei::MAX);
+
+/// Higher is better: the priority, then a low index in the sender's queue, so that senders with equal fees
+/// take turns, then an early arrival.
+type Rank = (Priority, Reverse<usize>, Reverse<u64>);
 
 #[derive(Debug)]
 struct Entry {
     operation: Arc<SignedOperation>,
     byte_count: usize,
     arrival_number: u64,
+    /// In the state of the insertion, or of the last `prune`.
+    priority: Priority,
 }
 
 pub(super) fn is_free(operation: &Operation) -> bool {
@@ -100,18 +107,21 @@ fn iter_claims(action: &Action) -> impl Iterator<Item = (bool, bool, u64)> {
     subjects.map(move |(role, index)| (is_exit, role == Role::Builder, index))
 }
 
-fn compute_rank(operation: &Operation, queue_index: usize, arrival_number: u64) -> Rank {
-    let signature_count = 1 + operation.action.get_deposits().1.len() as u64;
-    let fee = if is_free(operation) { Gwei::MAX } else { operation.fee / signature_count };
-    (fee, Reverse(queue_index), Reverse(arrival_number))
+fn compute_priority(state: &BeaconState, operation: &Operation) -> Priority {
+    let deposit_count = operation.action.get_deposits().1.len();
+    let fee = operation.fee / (1 + deposit_count as u64);
+    if is_free(operation) {
+        MAX_PRIORITY
+    } else {
+        (deposit_count <= state.get_deposit_capacity(), fee)
+    }
 }
 
 /// Yields the rank of each entry. None outranks its predecessors, without which it cannot be included.
 fn iter_ranks(queue: &[Entry]) -> impl Iterator<Item = Rank> {
-    queue.iter().enumerate().scan(Gwei::MAX, |min_fee, (index, entry)| {
-        let rank = compute_rank(&entry.operation.message, index, entry.arrival_number);
-        *min_fee = rank.0.min(*min_fee);
-        Some((*min_fee, rank.1, rank.2))
+    queue.iter().enumerate().scan(MAX_PRIORITY, |min_priority, (index, entry)| {
+        *min_priority = entry.priority.min(*min_priority);
+        Some((*min_priority, Reverse(index), Reverse(entry.arrival_number)))
     })
 }
 
@@ -227,16 +237,14 @@ impl OperationPool {
             return Err(OperationRefusal::PooledCost { cost, available });
         }
         let byte_count = signed.ssz_bytes_len();
-        let max_fee = iter_ranks(&queue[..index]).last().map_or(Gwei::MAX, |rank| rank.0);
-        let (fee, queue_index, arrival) = compute_rank(operation, index, self.arrival_count);
+        let max_priority = iter_ranks(&queue[..index]).last().map_or(MAX_PRIORITY, |rank| rank.0);
+        let priority = compute_priority(state, operation).min(max_priority);
+        let rank = (priority, Reverse(index), Reverse(self.arrival_count));
         let has_capacity = (!is_free(operation)
             || self.free_usage.has_capacity(byte_count, FREE_SHARE_DIVISOR))
             && (index < queue.len()
                 || self.usage.has_capacity(byte_count, 1)
-                || self
-                    .tails
-                    .first()
-                    .is_some_and(|it| it.0 < (fee.min(max_fee), queue_index, arrival)));
+                || self.tails.first().is_some_and(|it| it.0 < rank));
         has_capacity.then_some(index).ok_or(OperationRefusal::PoolFull)
     }
 
@@ -253,7 +261,8 @@ impl OperationPool {
         let (first_nonce, available) = read_sender(state, &operation.message, parameters);
         let mut queue = self.take_queue(key);
         let (byte_count, arrival_number) = (operation.ssz_bytes_len(), self.arrival_count);
-        let entry = Entry { operation: operation.clone(), byte_count, arrival_number };
+        let priority = compute_priority(state, &operation.message);
+        let entry = Entry { operation: operation.clone(), byte_count, arrival_number, priority };
         self.arrival_count += 1;
         let index = queue.partition_point(|entry| entry.operation.message.nonce < nonce);
         if queue.get(index).is_some_and(|entry| entry.operation.message.nonce == nonce) {
@@ -331,7 +340,8 @@ impl OperationPool {
                     && check_operation(state, operation).is_ok()
                 {
                     (nonce, cost) = (nonce + 1, new_cost);
-                    kept_entries.push(entry);
+                    kept_entries
+                        .push(Entry { priority: compute_priority(state, operation), ..entry });
                     continue;
                 }
                 self.remove_usage(&entry);
@@ -350,7 +360,7 @@ impl OperationPool {
         }
         candidates.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
         // Each free operation beyond its share of the block follows the paid ones.
-        let free_count = candidates.partition_point(|(rank, _)| rank.0 == Gwei::MAX);
+        let free_count = candidates.partition_point(|(rank, _)| rank.0 == MAX_PRIORITY);
         let share = free_count.min(MaxOperations::USIZE / FREE_SHARE_DIVISOR);
         candidates[share..].rotate_left(free_count - share);
         candidates.into_iter().map(|(_, operation)| operation).collect()

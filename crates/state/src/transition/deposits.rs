@@ -40,10 +40,14 @@ impl BeaconState {
         verify_possession_claims(&claims, &self.registry, config.signature_scheme)
     }
 
-    pub(super) fn check_deposit_capacity(&self, action: &Action) -> Result<(), LedgerError> {
-        let new_count = action.get_deposits().1.len();
+    /// Returns the number of further deposits that the queue takes.
+    pub fn get_deposit_capacity(&self) -> usize {
         let count = self.ledger.as_ref().map_or(0, |ledger| ledger.count_deposit_rows());
-        let is_full = new_count > 0 && count + new_count > MAX_PENDING_DEPOSIT_COUNT;
+        MAX_PENDING_DEPOSIT_COUNT.saturating_sub(count)
+    }
+
+    pub(super) fn check_deposit_capacity(&self, action: &Action) -> Result<(), LedgerError> {
+        let is_full = action.get_deposits().1.len() > self.get_deposit_capacity();
         if is_full { Err(LedgerError::DepositQueueFull) } else { Ok(()) }
     }
 

@@ -181,3 +181,51 @@ fn operations_that_cannot_be_paid_leave_room_for_further_submissions() {
     }
     assert_eq!(fixture.get_nonce(sender_count), 1);
 }
+
+#[test]
+fn deposits_that_wait_for_a_full_queue_keep_no_transfer_out_of_the_pool() {
+    let depositor_count = (MAX_POOLED_OPERATIONS / MAX_OPERATIONS_PER_ACCOUNT) as u64;
+    let mut builder = ChainBuilder::with_options(&GenesisOptions {
+        parameters: Some(Parameters::DEFAULT),
+        validator_count: 2048,
+        account_count: depositor_count as usize + 2,
+        ..GenesisOptions::default()
+    });
+    // Without finality, no deposit leaves the queue.
+    let fill_queue = |builder: &mut ChainBuilder, remaining_count| {
+        for account_index in (0..depositor_count).cycle() {
+            if builder.get_state().get_deposit_capacity() <= remaining_count {
+                return;
+            }
+            let deposits = builder.build_deposits(account_index, 64, 32);
+            let operations = vec![builder.sign_operation(account_index, deposits)];
+            let options =
+                BlockOptions { participation: 0.0, operations, ..BlockOptions::default() };
+            builder.build_block(&options).unwrap();
+        }
+    };
+    fill_queue(&mut builder, 64);
+    let recipient = builder.derive_account_key(0);
+    let transfer = Action::Transfer(Transfer { recipient, amount: 1 });
+    let mut pool = OperationPool::default();
+    for account_index in 1..=depositor_count {
+        let deposit = builder.create_operation(account_index, builder.build_deposits(0, 1, 32));
+        for offset in 0..MAX_OPERATIONS_PER_ACCOUNT as u64 {
+            // The transfers wait behind their sender's deposit.
+            let action = if offset == 0 { &deposit.action } else { &transfer }.clone();
+            let (nonce, fee) = (deposit.nonce + offset, 10 * MIN_FEE);
+            let operation = Operation { nonce, fee, action, ..deposit.clone() };
+            let operation = builder.sign_as_account(account_index, operation);
+            pool.insert(builder.get_state(), Arc::new(operation)).unwrap();
+        }
+    }
+    let cheap_transfer = Arc::new(builder.sign_operation(depositor_count + 1, transfer));
+    let result = pool.insert(builder.get_state(), cheap_transfer.clone());
+    assert_eq!(result, Err(OperationRefusal::PoolFull));
+
+    fill_queue(&mut builder, 0);
+    pool.prune(builder.get_state());
+    assert_eq!(pool.count_operations(), MAX_POOLED_OPERATIONS);
+    pool.insert(builder.get_state(), cheap_transfer.clone()).unwrap();
+    assert_eq!(*pool.list_candidates()[0], *cheap_transfer);
+}
