@@ -69,6 +69,12 @@ pub enum Kdf {
     },
 }
 
+fn is_allowed_cost(n: u64, r: u32, p: u32) -> bool {
+    let factors = [n.saturating_add(p.into()), r.into(), p.into()];
+    let work = factors.into_iter().fold(1, u64::saturating_mul);
+    n > 1 && n.is_power_of_two() && (1..=MAX_SCRYPT_WORK).contains(&work)
+}
+
 impl Kdf {
     /// Returns scrypt with the cost `n` and a random salt.
     pub fn create_scrypt(n: u64) -> Self {
@@ -84,6 +90,16 @@ impl Kdf {
         Self::create_scrypt(KEY_FILE_SCRYPT_COST)
     }
 
+    /// Returns the size of the table that `derive_key` allocates, or 0 if it refuses the parameters.
+    pub fn get_memory_bytes(&self) -> usize {
+        match *self {
+            Self::Scrypt { n, r, p, .. } if is_allowed_cost(n, r, p) => {
+                n as usize * r as usize * 128
+            }
+            _ => 0,
+        }
+    }
+
     /// Both functions yield the same first bytes for every `dklen`, and the format uses no others.
     pub fn derive_key(&self, password: &Password) -> Result<EncryptionKey, DecryptError> {
         let (Self::Scrypt { dklen, salt, .. } | Self::Pbkdf2 { dklen, salt, .. }) = self;
@@ -94,12 +110,9 @@ impl Kdf {
         let output = bytes.as_flattened_mut();
         match *self {
             Self::Scrypt { n, r, p, .. } => {
-                let factors = [n.saturating_add(p.into()), r.into(), p.into()];
-                let work = factors.into_iter().fold(1, u64::saturating_mul);
-                let is_allowed = n > 1 && n.is_power_of_two() && work <= MAX_SCRYPT_WORK;
                 // `Params::new` can overflow beyond the limit.
-                let parameters =
-                    is_allowed.then(|| scrypt::Params::new(n.trailing_zeros() as u8, r, p).ok());
+                let parameters = is_allowed_cost(n, r, p)
+                    .then(|| scrypt::Params::new(n.trailing_zeros() as u8, r, p).ok());
                 (parameters.flatten())
                     .and_then(|it| scrypt::scrypt(password.as_bytes(), salt, &it, output).ok())
                     .ok_or(DecryptError::ScryptCost { n, r, p })?;

@@ -74,6 +74,11 @@ impl Keystore {
         self.pubkey.as_slice().try_into().ok().map(PublicKey)
     }
 
+    /// Returns the memory that `decrypt` needs.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.crypto.get_kdf().get_memory_bytes()
+    }
+
     pub fn decrypt(
         &self,
         password: &Password,

@@ -7,7 +7,9 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use cassowary_protocol::signer::KeyList;
-use cassowary_types::memory::{compute_memory_limit, install_memory_budget};
+use cassowary_types::memory::{
+    compute_memory_limit, get_key_derivation_bytes, install_memory_budget,
+};
 
 /// Above nearly all payloads and history chunks, which would otherwise fault their pages in.
 const MMAP_THRESHOLD_BYTES: i32 = 1024 * 1024;
@@ -116,7 +118,7 @@ pub fn resize_memory_budget(validator_count: usize, key_list: &KeyList) {
     let key_count = key_list.indices.len() + key_list.pending_keys.len();
     let key_count = MAX_KEY_COUNT.fetch_max(key_count, Ordering::Relaxed).max(key_count);
     LIMIT_BYTES.store(compute_memory_limit(validator_count, 0), Ordering::Relaxed);
-    let limit_bytes = compute_memory_limit(validator_count, key_count);
+    let limit_bytes = compute_memory_limit(validator_count, key_count) + get_key_derivation_bytes();
     metrics::gauge!("cassowary_memory_limit_bytes").set(limit_bytes as f64);
 }
 

@@ -5,6 +5,7 @@
 //! process is measured instead of summed, so the allocator's free pages and transients count too.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const BASE_LIMIT_BYTES: usize = 256 * 1024 * 1024;
 /// The validators that `BASE_LIMIT_BYTES` covers.
@@ -21,6 +22,19 @@ pub const fn compute_memory_limit(validator_count: usize, local_key_count: usize
     BASE_LIMIT_BYTES
         + validator_count.saturating_sub(INCLUDED_VALIDATOR_COUNT) * VALIDATOR_BYTES
         + local_key_count * LOCAL_KEY_BYTES
+}
+
+static MAX_DERIVATION_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Records that a keystore of the operator needs `byte_count` bytes for its decryption. Its format fixes them, so
+/// they add to the limit.
+pub fn record_key_derivation(byte_count: usize) {
+    MAX_DERIVATION_BYTES.fetch_max(byte_count, Ordering::Relaxed);
+}
+
+/// Returns the highest argument of `record_key_derivation`.
+pub fn get_key_derivation_bytes() -> usize {
+    MAX_DERIVATION_BYTES.load(Ordering::Relaxed)
 }
 
 type ReadFreeBytes = Box<dyn Fn() -> isize + Send + Sync>;

@@ -102,6 +102,7 @@ impl Keymanager {
             }
             let (secret_key, public_key) = Keystore::parse(text)
                 .and_then(|it| {
+                    cassowary_types::memory::record_key_derivation(it.get_memory_bytes());
                     it.decrypt(&Password::new(password), self.config.signature_scheme, &cache)
                 })
                 .map_err(|error| error.to_string())?;

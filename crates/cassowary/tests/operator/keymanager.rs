@@ -219,9 +219,9 @@ async fn an_import_stores_every_history_of_its_request() {
 async fn memory_limit_counts_the_keys_of_the_start_and_imported_ones() {
     let workspace = Workspace::create_with("--nodes 1 --validators 64 --slot-ms 200").await;
     let (_, _, keystore) = create_keystore(&workspace);
-    let wait_for_limit = async |node: &Holder, local_key_count| {
+    let wait_for_limit = async |node: &Holder, local_key_count, derivation_bytes: usize| {
         let url = format!("http://{}/metrics", node.start_line["api"].as_str().unwrap());
-        let limit_bytes = compute_memory_limit(64, local_key_count);
+        let limit_bytes = compute_memory_limit(64, local_key_count) + derivation_bytes;
         assert!(limit_bytes > compute_memory_limit(64, 0));
         let expected_line = format!("\ncassowary_memory_limit_bytes {limit_bytes}\n");
         let poll_metrics = async {
@@ -233,12 +233,13 @@ async fn memory_limit_counts_the_keys_of_the_start_and_imported_ones() {
         tokio::time::timeout(TEST_TIMEOUT, poll_metrics).await.expect(&expected_line);
     };
     let mut node = Holder::start(&workspace, "node", "net/keys/node-0", "--data-dir data").await;
-    wait_for_limit(&node, 64).await;
+    wait_for_limit(&node, 64, 0).await;
     node.process.kill().await.unwrap();
 
     fs::create_dir(workspace.get_path("empty")).unwrap();
     let node = Holder::start(&workspace, "node", "empty", "--data-dir other-data").await;
     let body = json!({ "keystores": [keystore], "passwords": ["secret"] });
     assert_eq!(node.change_keys(Method::POST, body).await.0, json!(["imported"]));
-    wait_for_limit(&node, 1).await;
+    // The keystore has scrypt with n = 16 and r = 8.
+    wait_for_limit(&node, 1, 16 * 8 * 128).await;
 }
