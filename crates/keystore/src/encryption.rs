@@ -94,7 +94,7 @@ impl Kdf {
     pub fn get_memory_bytes(&self) -> usize {
         match *self {
             Self::Scrypt { n, r, p, .. } if is_allowed_cost(n, r, p) => {
-                n as usize * r as usize * 128
+                (n as usize).saturating_mul(r as usize).saturating_mul(128)
             }
             _ => 0,
         }
