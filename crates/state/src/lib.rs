@@ -54,11 +54,11 @@ pub use registry::{KeyCounts, Registry};
 pub use shuffling::{Committee, Shuffling, ShufflingRecord, ShufflingTable};
 pub use state::BeaconState;
 pub use transition::{
-    AppliedBlock, AuthenticatedBlock, BlockRewards, COVERING_BLOCK_COUNT, EpochRewards, Lookahead,
-    SignatureCheck, StalledBlock, VerifiedBlock, VoteReward, admit_operation,
-    apply_authenticated_blocks, apply_block, check_attestation, check_attester_slashing, check_bid,
-    check_bid_funds, check_operation, check_payload_attestation, check_proposer_slashing,
-    complete_block, derive_stalled_blocks, find_new_participants, process_slots, replay_blocks,
-    select_operations, verify_blocks,
+    AppliedBlock, AuthenticatedBlock, BlockRewards, EpochRewards, Lookahead,
+    MIN_LOOKAHEAD_BLOCK_COUNT, SignatureCheck, StalledBlock, VerifiedBlock, VoteReward,
+    admit_operation, apply_authenticated_blocks, apply_block, check_attestation,
+    check_attester_slashing, check_bid, check_bid_funds, check_operation,
+    check_payload_attestation, check_proposer_slashing, complete_block, derive_stalled_blocks,
+    find_new_participants, process_slots, replay_blocks, select_operations, verify_blocks,
 };
 pub use validator::{Validator, ValidatorStatus};

@@ -5,7 +5,7 @@ pub use cassowary_types::constants::MAX_LIST_LENGTH;
 /// Epochs whose committees stay in memory. Each costs 4 bytes per validator.
 pub const MAX_CACHED_SHUFFLING_COUNT: usize = 5;
 /// Committees whose aggregate key stays in memory.
-pub const MAX_CACHED_COMMITTEE_KEY_COUNT: usize = 8;
+pub const MAX_CACHED_COMMITTEE_KEY_COUNT: usize = 96;
 /// Messages whose verified BLS aggregates stay in memory.
 pub const MAX_VERIFIED_MESSAGE_COUNT: usize = 24;
 /// The size of those aggregates, with their committees.

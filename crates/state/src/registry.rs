@@ -125,10 +125,10 @@ impl Registry {
     }
 
     /// Returns a copy that shares only the cache whose entries name their keys and not their indices. It is for
-    /// one chain, whose blocks name the committees of two epochs.
+    /// one chain, which needs the committees of three epochs at a time.
     pub(crate) fn with_private_caches(&self) -> Self {
         let (signatures, shufflings) =
-            (self.caches.signatures.clone(), ShufflingCache::with_capacity(2));
+            (self.caches.signatures.clone(), ShufflingCache::with_capacity(3));
         let caches = Caches { signatures, shufflings, ..Caches::default() };
         Self::new(KeyList::clone(&self.validators), self.builders.clone(), caches.into())
     }

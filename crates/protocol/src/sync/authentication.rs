@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cassowary_state::{AuthenticatedBlock, COVERING_BLOCK_COUNT, Lookahead};
+use cassowary_state::{AuthenticatedBlock, Lookahead, MIN_LOOKAHEAD_BLOCK_COUNT};
 use cassowary_storage::{DiskJob, JobQueue, StorageError};
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{Decode, Epoch, NetworkConfig, SignedBeaconBlock, Slot, get_epoch};
@@ -41,23 +41,22 @@ fn decode_block(body: &Body) -> Option<Arc<SignedBeaconBlock>> {
     Decode::from_ssz_bytes(body).ok()
 }
 
-/// Returns whether the last votes in `blocks` claim a recent justification. Otherwise too little stake has voted
-/// to cover them, as on a side of a partition, and the import would repeat the work of the `Lookahead`.
+/// Returns whether the last votes in `blocks` claim a recent justification. Otherwise they have few votes, as on
+/// a side of a partition, and a `Lookahead` saves less than its transition costs.
 fn claims_justification(blocks: &[Arc<SignedBeaconBlock>]) -> bool {
     let Some(last_block) = blocks.last() else { return false };
     let min_epoch = get_epoch(last_block.message.slot).saturating_sub(MAX_SOURCE_AGE_EPOCHS);
-    let last_blocks = blocks.iter().rev().take(COVERING_BLOCK_COUNT);
+    let last_blocks = blocks.iter().rev().take(MIN_LOOKAHEAD_BLOCK_COUNT);
     let mut votes = last_blocks.flat_map(|block| &block.message.body.attestations);
     votes.any(|vote| vote.data.source.epoch >= min_epoch)
 }
 
-/// Only a chain with a block in about every second slot is examined. A sparser one is rarely covered, and
-/// its skipped epochs are charged to a budget that only the import has.
+/// Only a chain with a block in about every second slot is examined. The skipped epochs of a sparser one
+/// are charged to a budget that only the import has.
 fn examine_bodies(
     mut lookahead: Lookahead,
     bodies: &[Body],
     latest_slot: Slot,
-    finalized_weights: &[u16],
     config: &NetworkConfig,
 ) -> Outcome {
     let max_slots = (lookahead.get_slot() + SLOTS_PER_EPOCH..).step_by(2);
@@ -65,7 +64,7 @@ fn examine_bodies(
         decode_block(body).filter(|block| block.message.slot <= max_slot.min(latest_slot))
     }));
     let blocks = match claims_justification(&candidates) {
-        true => lookahead.authenticate_blocks(&candidates, finalized_weights, config),
+        true => lookahead.authenticate_blocks(&candidates, config),
         false => Vec::new(),
     };
     let refused_count = bodies.len().min(candidates.len() + 1) - blocks.len();
@@ -101,7 +100,7 @@ impl Authentication {
         if !self.is_enabled
             || !self.job_queue.is_idle()
             || self.refused_count > 0
-            || bodies.clone().nth(COVERING_BLOCK_COUNT - 1).is_none()
+            || bodies.clone().nth(MIN_LOOKAHEAD_BLOCK_COUNT - 1).is_none()
         {
             return Ok(());
         }
@@ -112,14 +111,10 @@ impl Authentication {
             return Ok(());
         };
         let (bodies, config) = (Vec::from_iter(bodies.cloned()), chain.get_config().clone());
-        // The state itself would stay in memory while finality passes it by many epochs.
-        let finalized_weights = chain.get_finalized_anchor().state.compute_vote_increments();
         self.job_queue.add_job(move || {
             // In the global pool, the import's short tasks would wait behind all of this job's.
             let pool = rayon::ThreadPoolBuilder::new().build().map_err(std::io::Error::other)?;
-            Ok(pool.install(|| {
-                examine_bodies(lookahead.clone(), &bodies, latest_slot, &finalized_weights, &config)
-            }))
+            Ok(pool.install(|| examine_bodies(lookahead.clone(), &bodies, latest_slot, &config)))
         });
         Ok(())
     }

@@ -41,12 +41,12 @@ pub const MAX_SEARCHED_PAYLOAD_COUNT: usize = 16_384;
 pub const MAX_HEAD_PAYLOAD_BACKLOG: usize = 256;
 /// Fetches of one class in flight, overdue ones included and trials not. A backlog of the head's payloads has more.
 pub const MAX_FETCH_COUNT: usize = 8;
-/// Of the responses with the head's blocks that wait for their import. It holds the blocks of three jobs.
+/// Of the responses with the head's blocks that wait for their import. It holds the blocks of six jobs.
 pub const MAX_QUEUED_WEIGHT: usize = 16;
 /// A response weighs one for each started `RESPONSE_TARGET_BYTES`, or for each this many blocks.
 pub const BLOCKS_PER_QUEUE_WEIGHT: usize = 96;
-/// Blocks that one job authenticates. It verifies the votes of 25 whatever their number, and the import waits for it.
-pub const MAX_AUTHENTICATED_BLOCKS_PER_JOB: usize = 512;
+/// Blocks that one job authenticates. The import waits for it.
+pub const MAX_AUTHENTICATED_BLOCKS_PER_JOB: usize = 256;
 /// A request fails after a slot without progress, and no sooner than this.
 pub const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 

@@ -1,14 +1,13 @@
-//! `Lookahead` accepts no signature that is neither valid nor covered.
+//! `Lookahead` accepts no invalid signature, whatever stake has voted for its block.
 
 use std::sync::{Arc, LazyLock};
 
 use cassowary_types::*;
 
+use crate::transition::lookahead::{BATCH_BLOCK_COUNT, MIN_PREPARED_COMMITTEE_SIZE};
 use crate::*;
 
 const BLOCK_COUNT: usize = 80;
-/// The votes of the last 22 slots, and at most 10 more, cover all blocks before this index.
-const COVERED_COUNT: usize = BLOCK_COUNT - 33;
 
 /// A chain of version 2 with paid bids.
 struct Fixture {
@@ -45,11 +44,13 @@ fn list_blocks(built: &[BuiltBlock]) -> Vec<Arc<SignedBeaconBlock>> {
     built.iter().map(|it| it.block.clone()).collect()
 }
 
-/// Returns the number of `blocks` that are authenticated with the weights of genesis.
 fn count_authenticated(builder: &ChainBuilder, blocks: &[Arc<SignedBeaconBlock>]) -> usize {
     let genesis = &builder.get_anchor().state;
-    let weights = genesis.compute_vote_increments();
-    Lookahead::new(genesis).authenticate_blocks(blocks, &weights, builder.get_config()).len()
+    Lookahead::new(genesis).authenticate_blocks(blocks, builder.get_config()).len()
+}
+
+fn get_batch_start(index: usize) -> usize {
+    index - index % BATCH_BLOCK_COUNT
 }
 
 /// Applies `forge` to the head of `builder`, whose parent has `parent_state`. Returns it with its proposer's
@@ -123,29 +124,27 @@ fn valid_chain_is_authenticated_in_parts_and_yields_its_states() {
     let (genesis, config) = (&builder.get_anchor().state, builder.get_config());
     let mut lookahead = Lookahead::new(genesis);
     let blocks = list_blocks(built);
-    let weights = genesis.compute_vote_increments();
-    let parts =
-        blocks.chunks(40).flat_map(|it| lookahead.authenticate_blocks(it, &weights, config));
+    let parts = blocks.chunks(40).flat_map(|it| lookahead.authenticate_blocks(it, config));
     let verified = apply_authenticated_blocks(genesis, &Vec::from_iter(parts), config);
     let roots = verified.iter().map(|it| it.post_state.compute_root());
     assert!(roots.eq(built.iter().map(|it| it.header.state_root)));
 }
 
 #[test]
-fn forged_proposer_signatures_end_the_prefix_although_their_blocks_are_covered() {
+fn forged_proposer_signatures_end_the_prefix() {
     let Fixture { builder, built } = &*BLS_FIXTURE;
-    let indices = [COVERED_COUNT - 5, COVERED_COUNT - 1];
+    let indices = [42, 46];
     for signatures in list_forgeries(indices.map(|index| built[index].block.signature)) {
         let mut blocks = list_blocks(built);
         for (index, signature) in indices.into_iter().zip(signatures) {
             Arc::make_mut(&mut blocks[index]).signature = signature;
         }
-        assert_eq!(count_authenticated(builder, &blocks), 32, "{signatures:?}");
+        assert_eq!(count_authenticated(builder, &blocks), get_batch_start(42), "{signatures:?}");
     }
 }
 
 #[test]
-fn forged_votes_cover_nothing() {
+fn forged_votes_end_the_prefix() {
     let fixture @ Fixture { builder, built } = &*BLS_FIXTURE;
     let index = BLOCK_COUNT - 2;
     let body = &built[index].block.message.body;
@@ -156,65 +155,55 @@ fn forged_votes_cover_nothing() {
                 signatures;
         };
         let blocks = fixture.forge_chain(index, forge, create_paid_options());
-        assert_eq!(count_authenticated(builder, &blocks), index, "{signatures:?}");
+        assert_eq!(count_authenticated(builder, &blocks), get_batch_start(index), "{signatures:?}");
     }
 }
 
 type SignatureField = fn(&mut BeaconBlockBody) -> &mut Signature;
 
-const COVERABLE_FIELDS: [SignatureField; 4] = [
-    |body| &mut body.randao_reveal,
-    |body| &mut body.attestations[0].signature,
-    |body| &mut body.payload_attestations[0].signature,
-    |body| &mut body.sync_aggregate.sync_committee_signature,
-];
-
+/// K111.
 #[test]
-fn invalid_signature_in_a_body_passes_only_with_the_votes_of_two_thirds() {
-    let fixture @ Fixture { builder, built } = &Fixture::new(SignatureScheme::StandIn);
-    for get_field in COVERABLE_FIELDS {
-        let forge = |body: &mut _| *get_field(body) = built[0].block.signature;
-        let count_with_all_votes = |index| {
-            count_authenticated(builder, &fixture.forge_chain(index, forge, Default::default()))
-        };
-        assert_eq!(count_with_all_votes(COVERED_COUNT - 1), BLOCK_COUNT);
-        // The 21 later slots have 63 of the 96 validators at most.
-        for index in BLOCK_COUNT - 22..BLOCK_COUNT {
-            assert_eq!(count_with_all_votes(index), index);
+fn invalid_signature_ends_the_prefix_although_all_stake_votes_for_its_block() {
+    let fields: [SignatureField; 5] = [
+        |body| &mut body.randao_reveal,
+        |body| &mut body.signed_execution_payload_bid.signature,
+        |body| &mut body.attestations[0].signature,
+        |body| &mut body.payload_attestations[0].signature,
+        |body| &mut body.sync_aggregate.sync_committee_signature,
+    ];
+    for scheme in [SignatureScheme::StandIn, SignatureScheme::Bls] {
+        let mut builder = create_builder(scheme);
+        let built = build_blocks(&mut builder, 10, BlockOptions::default());
+        let fixture @ Fixture { builder, built } = &Fixture { builder, built };
+        for get_field in fields {
+            let forge = |body: &mut _| *get_field(body) = built[0].block.signature;
+            let blocks = fixture.forge_chain(9, forge, Default::default());
+            assert_eq!(count_authenticated(builder, &blocks), get_batch_start(9), "{scheme:?}");
         }
     }
 }
 
-/// Returns `BLOCK_COUNT` blocks on the head of `builder`, with the votes of the first `voter_count` validators.
-fn build_with_voters(mut builder: ChainBuilder, voter_count: u32) -> Vec<Arc<SignedBeaconBlock>> {
-    let build_block = |_| {
-        let slot = builder.get_state().get_slot();
-        let vote = builder.build_attestation(slot, true, |index| index < voter_count).unwrap();
-        let attestations = Vec::from_iter((!vote.aggregation_bits.is_zero()).then_some(vote));
-        let options = BlockOptions { participation: 0.0, attestations, ..Default::default() };
-        builder.build_block(&options).unwrap().block
-    };
-    (0..BLOCK_COUNT).map(build_block).collect()
+#[test]
+fn votes_of_large_committees_are_verified_by_their_absent_members() {
+    let validator_count = 32 * MIN_PREPARED_COMMITTEE_SIZE;
+    let mut builder = ChainBuilder::new(1, validator_count as _);
+    let options = BlockOptions { participation: 0.95, ..Default::default() };
+    let built = build_blocks(&mut builder, BLOCK_COUNT, options.clone());
+    let fixture @ Fixture { builder, built } = &Fixture { builder, built };
+    assert_eq!(count_authenticated(builder, &list_blocks(built)), BLOCK_COUNT);
+    for (index, is_signer) in [(20, true), (50, false)] {
+        let forge = |body: &mut BeaconBlockBody| {
+            let bits = &mut body.attestations[0].aggregation_bits;
+            let position = bits.iter().position(|bit| bit == is_signer).unwrap();
+            bits.set(position, !is_signer).unwrap();
+        };
+        let blocks = fixture.forge_chain(index, forge, options.clone());
+        assert_eq!(count_authenticated(builder, &blocks), get_batch_start(index));
+    }
 }
 
 #[test]
-fn validator_counts_once_and_with_its_finalized_weight() {
-    let builder = create_builder(SignatureScheme::StandIn);
-    // Each has voted in two epochs.
-    assert_eq!(count_authenticated(&builder, &build_with_voters(builder.clone(), 63)), 0);
-    let blocks = build_with_voters(builder.clone(), 64);
-    assert_eq!(count_authenticated(&builder, &blocks), BLOCK_COUNT);
-
-    let genesis = &builder.get_anchor().state;
-    let mut finalized_state = BeaconState::clone(genesis);
-    finalized_state.add_validator_flags(0, crate::fields::SLASHED);
-    let (mut lookahead, weights) =
-        (Lookahead::new(genesis), finalized_state.compute_vote_increments());
-    assert!(lookahead.authenticate_blocks(&blocks, &weights, builder.get_config()).is_empty());
-}
-
-#[test]
-fn no_votes_cover_a_signature_that_moves_or_slashes_funds() {
+fn invalid_signature_that_moves_or_slashes_funds_ends_the_prefix() {
     let mut builder = create_builder(SignatureScheme::StandIn);
     let prefix = build_blocks(&mut builder, 40, BlockOptions::default());
     let transfer = Transfer { recipient: builder.derive_account_key(1), amount: 1 };
@@ -236,35 +225,8 @@ fn no_votes_cover_a_signature_that_moves_or_slashes_funds() {
         let (forged, mut fork) = forge_head(&builder, (&prefix[39].state, &valid), forge);
         let later = build_blocks(&mut fork, BLOCK_COUNT, BlockOptions::default());
         let blocks = [list_blocks(&prefix), vec![forged], list_blocks(&later)].concat();
-        assert_eq!(count_authenticated(&builder, &blocks), 32);
+        assert_eq!(count_authenticated(&builder, &blocks), get_batch_start(40));
     }
-}
-
-#[test]
-fn valid_votes_for_another_fork_cover_nothing() {
-    let mut builder = create_builder(SignatureScheme::StandIn);
-    let build_block = |_| {
-        let slot = builder.get_state().get_slot();
-        let mut vote = builder.build_attestation(slot, true, |_| true).unwrap();
-        vote.data.beacon_block_root = Root::repeat_byte(1);
-        let signers = builder.get_state().get_committee(slot).unwrap().to_vec();
-        let domain = Domain::for_vote(&vote.data);
-        vote.signature = builder.sign(signers, domain, vote.data.tree_hash_root());
-        let options =
-            BlockOptions { participation: 0.0, attestations: vec![vote], ..Default::default() };
-        builder.build_block(&options).unwrap().block
-    };
-    let blocks = Vec::from_iter((0..BLOCK_COUNT).map(build_block));
-    assert_eq!(count_authenticated(&builder, &blocks), 0);
-}
-
-#[test]
-fn votes_cover_no_block_that_is_not_their_ancestor() {
-    let fixture @ Fixture { builder, built } = &Fixture::new(SignatureScheme::StandIn);
-    let forge = |body: &mut BeaconBlockBody| body.attestations[0].signature = Signature::default();
-    let mut blocks = list_blocks(built);
-    blocks[40] = fixture.forge_chain(40, forge, Default::default()).swap_remove(40);
-    assert_eq!(count_authenticated(builder, &blocks), 0);
 }
 
 #[test]
@@ -293,30 +255,7 @@ fn wrong_state_root_is_found_by_the_import() {
     message.state_root = built[0].root;
     let signer = [message.proposer_index as ValidatorIndex];
     *signature = builder.sign(signer, Domain::for_block(message.slot), message.tree_hash_root());
-    let weights = genesis.compute_vote_increments();
-    let blocks = Lookahead::new(genesis).authenticate_blocks(&blocks, &weights, config);
+    let blocks = Lookahead::new(genesis).authenticate_blocks(&blocks, config);
     assert_eq!(blocks.len(), BLOCK_COUNT);
     assert_eq!(apply_authenticated_blocks(genesis, &blocks, config).len(), BLOCK_COUNT - 1);
-}
-
-mod known_issues {
-    use super::*;
-
-    /// K111. It takes the votes of two thirds of the stake for an invalid block.
-    #[test]
-    fn forward_sync_imports_a_covered_block_that_the_state_transition_rejects() {
-        let fixture @ Fixture { builder, built } = &*BLS_FIXTURE;
-        let forge =
-            |body: &mut BeaconBlockBody| body.attestations[0].signature = body.randao_reveal;
-        let (blocks, config) =
-            (fixture.forge_chain(9, forge, Default::default()), builder.get_config());
-        assert!(
-            apply_block(&mut BeaconState::clone(&built[8].state), &blocks[9], config, true)
-                .is_err()
-        );
-        let genesis = &builder.get_anchor().state;
-        let weights = genesis.compute_vote_increments();
-        let covered = Lookahead::new(genesis).authenticate_blocks(&blocks, &weights, config);
-        assert_eq!(apply_authenticated_blocks(genesis, &covered, config).len(), BLOCK_COUNT);
-    }
 }

@@ -196,7 +196,7 @@ impl BeaconState {
         Ok(())
     }
 
-    /// History takes a finalized child's `parent_signature` as proof that the signature is valid, so no vote covers it.
+    /// History takes a finalized child's `parent_signature` as proof that the signature is valid.
     fn check_parent_signature(
         &self,
         header: &BeaconBlockHeader,
@@ -219,12 +219,7 @@ impl BeaconState {
     fn process_randao(&mut self, reveal: &Signature, verifier: Verifier) -> Result<(), BlockError> {
         let key = self.registry.get_validator_key(self.get_current_proposer().into());
         verifier
-            .verify_coverable(
-                key,
-                Domain::Randao(self.get_epoch()),
-                || pack_u64(self.get_epoch()),
-                reveal,
-            )
+            .verify(key, Domain::Randao(self.get_epoch()), || pack_u64(self.get_epoch()), reveal)
             .map_err(|_| BlockError::InvalidSignature("randao_reveal"))?;
         self.fields.randao_mix = mix_randao(self.fields.randao_mix, reveal);
         Ok(())

@@ -1,33 +1,28 @@
-//! Authenticates a long chain of blocks without most of the signatures in their bodies.
-//!
-//! A block is *covered* if validators with two thirds of a finalized state's stake have voted for it or for
-//! a descendant. Some of them are honest, and have accepted every byte that its root commits to. Its votes, its
-//! RANDAO reveal and an unpaid bid then need no check. The other signatures are always verified: the proposer's,
-//! which the root omits, and those that move or slash funds. See `journal/forward-sync.md`.
+//! Verifies the signatures of a long chain of blocks beside their import. See `journal/covered-blocks.md`.
 
 use std::cell::RefCell;
-use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    Attestation, BeaconBlockHeader, NetworkConfig, Root, SignedBeaconBlock, Slot, TreeHash,
+    BeaconBlock, BeaconBlockHeader, NetworkConfig, SignedBeaconBlock, Slot, TreeHash, get_epoch,
 };
 use rayon::prelude::*;
 
 use super::deposits::ProofCheck;
 use super::proofs::verify_deposits_ahead;
 use super::verifier::{DeferredSignatures, SignatureCheck, Verifier};
-use crate::{BeaconState, BlockError, Committee};
+use crate::{BeaconState, BlockError};
 
-/// The last blocks, whose attestations can cover the others. They include the votes of a whole epoch.
-pub const COVERING_BLOCK_COUNT: usize = 2 * SLOTS_PER_EPOCH as usize;
+/// Fewer blocks are not worth a second transition.
+pub const MIN_LOOKAHEAD_BLOCK_COUNT: usize = 2 * SLOTS_PER_EPOCH as usize;
 /// Blocks whose signatures share one check.
-const BATCH_BLOCK_COUNT: usize = 32;
+pub(crate) const BATCH_BLOCK_COUNT: usize = 8;
+/// For a smaller committee, `prepare_committee_keys_of_two_epochs` costs more than it saves.
+pub(crate) const MIN_PREPARED_COMMITTEE_SIZE: usize = 4096;
 
-/// A block whose signatures are all verified or covered. Its state root is unchecked.
+/// A block whose signatures are all verified. Its state root is unchecked.
 #[derive(Clone)]
 pub struct AuthenticatedBlock {
     pub(super) block: Arc<SignedBeaconBlock>,
@@ -48,19 +43,6 @@ pub struct Lookahead {
     latest_header: BeaconBlockHeader,
 }
 
-/// The votes of one of the last `COVERING_BLOCK_COUNT` blocks.
-struct IncludedVotes<'a> {
-    /// All of the block's coverable ones.
-    signatures: DeferredSignatures,
-    attestations: Vec<(&'a Attestation, Committee)>,
-}
-
-enum Failure {
-    /// The block at this index is invalid, or one in its batch.
-    Invalid(usize),
-    Uncovered,
-}
-
 impl Lookahead {
     /// `state` must be valid.
     pub fn new(state: &BeaconState) -> Self {
@@ -74,13 +56,11 @@ impl Lookahead {
         self.state.get_slot()
     }
 
-    /// Returns a prefix of the chain `blocks`, and advances to its end. It is empty if too little of the stake
-    /// in `finalized_weights` has voted, and ends before any invalid signature that is not covered. Those are a
-    /// finalized state's `compute_vote_increments`. The result does not depend on the threads of the current pool.
+    /// Returns the chain `blocks`, and advances to its end. If a block is invalid, it returns only those before that
+    /// block's batch, and does not advance. The result does not depend on the threads of the current pool.
     pub fn authenticate_blocks(
         &mut self,
         blocks: &[Arc<SignedBeaconBlock>],
-        finalized_weights: &[u16],
         config: &NetworkConfig,
     ) -> Vec<AuthenticatedBlock> {
         let create_block = |block: &Arc<SignedBeaconBlock>| AuthenticatedBlock {
@@ -88,127 +68,81 @@ impl Lookahead {
             header: block.message.compute_header(),
         };
         let mut blocks = Vec::from_par_iter(blocks.par_iter().map(create_block));
-        // One invalid block must not cost the full verification of all before it. Further attempts
-        // would make a chain of invalid blocks quadratic.
-        for _ in 0..2 {
-            let mut lookahead = self.clone();
-            match lookahead.check_blocks(&blocks, finalized_weights, config) {
-                Ok(()) => {
-                    *self = lookahead;
-                    return blocks;
-                }
-                Err(Failure::Invalid(index)) => blocks.truncate(index),
-                Err(Failure::Uncovered) => break,
-            }
+        let mut lookahead = self.clone();
+        let valid_count = lookahead.count_valid_blocks(&blocks, config);
+        if valid_count == blocks.len() {
+            *self = lookahead;
         }
-        Vec::new()
+        blocks.truncate(valid_count);
+        blocks
     }
 
-    fn check_blocks(
+    fn count_valid_blocks(
         &mut self,
         blocks: &[AuthenticatedBlock],
-        finalized_weights: &[u16],
         config: &NetworkConfig,
-    ) -> Result<(), Failure> {
-        let (scheme, invalid_index) = (config.signature_scheme, &AtomicUsize::new(usize::MAX));
-        let reject = |index| _ = invalid_index.fetch_min(index, Ordering::Relaxed);
-        let is_rejected = |index| invalid_index.load(Ordering::Relaxed) <= index;
-        let tail_start = blocks.len().saturating_sub(COVERING_BLOCK_COUNT);
-        let mut tail = Vec::new();
+    ) -> usize {
+        let valid_count = &AtomicUsize::new(blocks.len());
+        let reject = |index| _ = valid_count.fetch_min(index, Ordering::Relaxed);
+        let is_rejected = |index| valid_count.load(Ordering::Relaxed) <= index;
         rayon::in_place_scope(|scope| {
-            let (mut batch, mut batch_start) = (DeferredSignatures::default(), 0);
-            for (index, block) in blocks.iter().enumerate() {
-                match self.apply_block(block, &mut batch, config) {
-                    Ok(votes) => tail.extend((index >= tail_start).then_some(votes)),
-                    Err(_) => reject(index),
+            for (batch, start) in
+                blocks.chunks(BATCH_BLOCK_COUNT).zip((0..).step_by(BATCH_BLOCK_COUNT))
+            {
+                let signatures = RefCell::default();
+                if is_rejected(start)
+                    || batch.iter().any(|it| self.apply_block(it, &signatures, config).is_err())
+                {
+                    return reject(start);
                 }
-                let is_last = index + 1 == blocks.len() || is_rejected(index);
-                if is_last || index + 1 == batch_start + BATCH_BLOCK_COUNT {
-                    let (batch, registry) =
-                        (std::mem::take(&mut batch), self.state.registry.clone());
-                    scope.spawn(move |_| {
-                        if !is_rejected(batch_start) && !batch.verify(&registry, scheme) {
-                            reject(batch_start);
-                        }
-                        for it in blocks[batch_start..=index].iter().filter(|_| !is_rejected(index))
-                        {
-                            verify_deposits_ahead(&it.block.message, &registry, config);
-                        }
-                    });
-                    batch_start = index + 1;
-                }
-                if is_last {
-                    break;
-                }
+                let (signatures, registry) = (signatures.into_inner(), self.state.registry.clone());
+                scope.spawn(move |_| {
+                    if is_rejected(start) || !signatures.verify(&registry, config.signature_scheme)
+                    {
+                        return reject(start);
+                    }
+                    for it in batch {
+                        verify_deposits_ahead(&it.block.message, &registry, config);
+                    }
+                });
             }
         });
-        let check_rejections = || match invalid_index.load(Ordering::Relaxed) {
-            usize::MAX => Ok(()),
-            index => Err(Failure::Invalid(index)),
-        };
-        check_rejections()?;
-        let covered_count = count_covered_blocks(&blocks[tail_start..], &tail, finalized_weights)
-            .ok_or(Failure::Uncovered)?;
-        // The uncovered blocks include every attestation that was counted.
-        tail.par_iter().enumerate().skip(covered_count).for_each(|(offset, votes)| {
-            let index = tail_start + offset;
-            if !is_rejected(index) && !votes.signatures.verify(&self.state.registry, scheme) {
-                reject(index);
-            }
-        });
-        check_rejections()
+        valid_count.load(Ordering::Relaxed)
     }
 
-    /// Returns the votes of the block, and adds its uncoverable signatures to `batch`.
-    fn apply_block<'a>(
+    /// Adds every signature of the block to `signatures`.
+    fn apply_block(
         &mut self,
-        AuthenticatedBlock { block, header }: &'a AuthenticatedBlock,
-        batch: &mut DeferredSignatures,
+        AuthenticatedBlock { block, header }: &AuthenticatedBlock,
+        signatures: &RefCell<DeferredSignatures>,
         config: &NetworkConfig,
-    ) -> Result<IncludedVotes<'a>, BlockError> {
-        let (state, body, signatures) = (&mut self.state, &block.message.body, RefCell::default());
-        let verifier = Verifier { config, check: SignatureCheck::Deferred(&signatures) };
-        state.apply_without_root(
+    ) -> Result<(), BlockError> {
+        self.prepare_committee_keys(&block.message, config);
+        let verifier = Verifier { config, check: SignatureCheck::Deferred(signatures) };
+        self.state.apply_without_root(
             self.latest_header,
             header,
-            body,
+            &block.message.body,
             (verifier, ProofCheck::Verified),
         )?;
         self.latest_header = *header;
-        let attestations = (body.attestations.iter())
-            .map(|vote| Ok((vote, state.get_committee(vote.data.slot)?)))
-            .collect::<Result<_, BlockError>>()?;
-        let mut signatures: DeferredSignatures = signatures.into_inner();
-        signatures.add_proposer_signature(header, block.signature, config);
-        state.verified_signature = Some((header.tree_hash_root(), block.signature));
-        batch.take_uncoverable_signatures(&mut signatures);
-        Ok(IncludedVotes { signatures, attestations })
+        signatures.borrow_mut().add_proposer_signature(header, block.signature, config);
+        self.state.verified_signature = Some((header.tree_hash_root(), block.signature));
+        Ok(())
     }
-}
 
-/// Returns the length of the longest prefix of the chain `blocks` that their `votes` cover, if those are valid.
-/// The unverified state only names the signers. Their weights are `finalized_weights`.
-fn count_covered_blocks(
-    blocks: &[AuthenticatedBlock],
-    votes: &[IncludedVotes],
-    finalized_weights: &[u16],
-) -> Option<usize> {
-    let roots = blocks.iter().map(|block| block.header.tree_hash_root());
-    let prefix_lengths = HashMap::<Root, usize>::from_iter(roots.zip(1..));
-    let attestations = votes.iter().flat_map(|votes| &votes.attestations);
-    let mut attestations = Vec::from_iter(attestations.filter_map(|(vote, committee)| {
-        Some((*prefix_lengths.get(&vote.data.beacon_block_root)?, *vote, committee))
-    }));
-    attestations.sort_by_key(|(prefix_length, ..)| Reverse(*prefix_length));
-    let mut is_counted = vec![false; finalized_weights.len()];
-    let total_weight = finalized_weights.iter().copied().map(u64::from).sum::<u64>().max(1);
-    let mut weight = 0;
-    attestations.into_iter().find_map(|(prefix_length, vote, committee)| {
-        for index in vote.iter_positions().map(|position| committee[position] as usize) {
-            if is_counted.get_mut(index).is_some_and(|it| !std::mem::replace(it, true)) {
-                weight += u64::from(finalized_weights[index]);
-            }
+    /// Prepares the keys of this epoch and the next, if a vote in `block` has most of a large committee.
+    fn prepare_committee_keys(&self, block: &BeaconBlock, config: &NetworkConfig) {
+        let epoch = self.state.get_epoch();
+        let Ok(shuffling) = self.state.get_shuffling(epoch) else { return };
+        let is_worthwhile = block.body.attestations.iter().any(|vote| {
+            let size = shuffling.get_committee_size(vote.data.slot);
+            get_epoch(vote.data.slot) == epoch
+                && size >= MIN_PREPARED_COMMITTEE_SIZE
+                && vote.aggregation_bits.num_set_bits() > size * 3 / 4
+        });
+        if is_worthwhile {
+            self.state.prepare_committee_keys_of_two_epochs(config.signature_scheme);
         }
-        (3 * weight >= 2 * total_weight).then_some(prefix_length)
-    })
+    }
 }

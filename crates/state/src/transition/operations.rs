@@ -39,10 +39,7 @@ pub fn check_bid<'a>(
     super::check_bid_funds(state, bid, &config.schedule)?;
     let verifier = Verifier { config, check: signature_check.into() };
     let (compute_root, signature) = (|| bid.tree_hash_root(), &signed_bid.signature);
-    match state.ledger.is_some() && bid.value > 0 {
-        true => verifier.verify([key], Domain::Builder, compute_root, signature)?,
-        false => verifier.verify_coverable(Some(key), Domain::Builder, compute_root, signature)?,
-    }
+    verifier.verify([key], Domain::Builder, compute_root, signature)?;
     Ok(status)
 }
 

@@ -26,9 +26,7 @@ enum Signers {
     Keys(Vec<PublicKey>),
     /// Registered validators, whose keys are read only by the thread that verifies.
     Validators(Vec<ValidatorIndex>),
-    /// See `Verifier::verify_coverable`.
-    CoverableKey(PublicKey),
-    /// A committee, and positions in it. These are votes, and coverable too.
+    /// A committee, and positions in it.
     Members(Members, PositionSet),
 }
 
@@ -77,12 +75,6 @@ impl DeferredSignatures {
         self.0.push((signers, message, signature));
     }
 
-    /// Leaves in `other` only the signatures that a `Lookahead` may omit.
-    pub(super) fn take_uncoverable_signatures(&mut self, other: &mut Self) {
-        let is_coverable = |it: &_| matches!(it, Signers::CoverableKey(_) | Signers::Members(..));
-        self.0.extend(other.0.extract_if(.., |(signers, ..)| !is_coverable(signers)));
-    }
-
     pub(super) fn verify(&self, registry: &Registry, scheme: SignatureScheme) -> bool {
         Self::verify_all([self], registry, scheme)
     }
@@ -97,7 +89,6 @@ impl DeferredSignatures {
         for (signers, message, signature) in sets.into_iter().flat_map(|set| &set.0) {
             match signers {
                 Signers::Keys(keys) => batch.add_keys(keys, *message, signature),
-                Signers::CoverableKey(key) => batch.add_keys([key], *message, signature),
                 Signers::Validators(indices) => {
                     let keys = registry.iter_validator_keys(indices.iter().copied());
                     batch.add_keys(keys, *message, signature)
@@ -142,22 +133,6 @@ impl Verifier<'_> {
             }
         };
         require(is_valid, OperationError::InvalidSignature)
-    }
-
-    /// Like `verify`, for a signature that moves no funds. A `Lookahead` omits it in a covered block.
-    pub fn verify_coverable(
-        self,
-        key: Option<&PublicKey>,
-        domain: Domain,
-        compute_root: impl FnOnce() -> Root,
-        signature: &Signature,
-    ) -> Result<(), OperationError> {
-        let (SignatureCheck::Deferred(signatures), Some(key)) = (self.check, key) else {
-            return self.verify(key, domain, compute_root, signature);
-        };
-        let message = self.config.get_signing_root(domain, compute_root());
-        signatures.borrow_mut().0.push((Signers::CoverableKey(*key), message, *signature));
-        Ok(())
     }
 
     /// Like `verify`, with the keys of those `members` whose bit is set. Bit 0 of `bits` stands for

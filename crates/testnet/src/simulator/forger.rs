@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cassowary_network::ChannelId;
-use cassowary_state::COVERING_BLOCK_COUNT;
+use cassowary_state::MIN_LOOKAHEAD_BLOCK_COUNT;
 use cassowary_types::p2p::{NetworkCommand, NetworkEvent, PeerId};
 use cassowary_types::{Decode, Encode, SignedBeaconBlock};
 use rand::RngExt;
@@ -14,7 +14,7 @@ use crate::hostile::history::{Forger, Reply};
 /// Forges `response` if it has enough blocks for a `Lookahead`.
 pub fn swap_proposer_signatures(response: &mut Bytes, network: &mut Network) {
     let mut blocks = Vec::<SignedBeaconBlock>::from_ssz_bytes(response).unwrap_or_default();
-    if blocks.len() >= COVERING_BLOCK_COUNT {
+    if blocks.len() >= MIN_LOOKAHEAD_BLOCK_COUNT {
         let index = network.random.random_range(1..blocks.len());
         (blocks[index - 1].signature, blocks[index].signature) =
             (blocks[index].signature, blocks[index - 1].signature);

@@ -80,9 +80,8 @@ fn forward_sync_stops_at_an_invalid_signature_that_all_stake_has_voted_for() {
     blocks.extend(builder.build_blocks(100).unwrap().into_iter().map(|it| it.block));
     for valid_count in [40, 39] {
         assert_eq!(verify_blocks(&genesis, &blocks, &config).len(), valid_count);
-        let weights = genesis.compute_vote_increments();
-        let covered = Lookahead::new(&genesis).authenticate_blocks(&blocks, &weights, &config);
-        assert!(covered.len() <= valid_count, "{}", covered.len());
+        let prefix = Lookahead::new(&genesis).authenticate_blocks(&blocks, &config);
+        assert!(prefix.len() <= valid_count, "{}", prefix.len());
         // The parent then has the signature that its child repeats.
         Arc::make_mut(&mut blocks[39]).signature = invalid_signature;
     }
