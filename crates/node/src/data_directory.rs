@@ -83,7 +83,7 @@ impl CheckedDataDirectory {
         let Self { chain_disk, history_disk, history_options, .. } = self;
         let genesis_root = options.config.genesis_block_root;
         // On a full disk, the stores need the space that a lower retention frees.
-        options.retention.apply(&*history_disk, genesis_root, rand::random())?;
+        options.retention.apply(history_disk.clone(), genesis_root, rand::random())?;
         let mut history = HistoryStore::open(history_disk.clone(), genesis_root, history_options)?;
         let payloads = history.get_payload_store().clone();
         let chain = ChainStore::open_with_payloads(chain_disk, &options.config, payloads)?;

@@ -86,7 +86,7 @@ fn main() -> anyhow::Result<()> {
     let (config, root) = (builder.get_config().clone(), builder.get_config().genesis_block_root);
     let open_disk = |name| OsDisk::open(&directory.path().join(name)).map(Arc::new);
     let history_disk = open_disk(HISTORY_DIRECTORY)?;
-    let payload_retention = RetentionOptions::default().apply(&*history_disk, root, seed)?;
+    let payload_retention = RetentionOptions::default().apply(history_disk.clone(), root, seed)?;
     let history = HistoryStore::open(
         history_disk.clone(),
         root,

@@ -103,15 +103,17 @@ pub struct Arguments {
     #[arg(long, value_name = "SLOTS|all", hide = true)]
     history_slots: Option<SlotCount>,
     /// The fraction of old blocks and payloads that the node keeps, from 0 to 1. `auto` rises with its stake, and
-    /// never falls. Default: the data directory's last value, at first `auto`.
+    /// never falls. A node with stake lowers it only with `force:FRACTION`, which can delete the last copy of a payload.
+    /// Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "FRACTION|auto")]
     history_share: Option<ShareOption>,
     /// Slots before the finalized checkpoint whose blocks are kept besides the share, and at least those of the
-    /// served checkpoints. Default: the data directory's last value, at first `auto`.
+    /// served checkpoints. The values are those of --payload-retention. Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     block_retention: Option<Retention>,
-    /// Slots before the finalized checkpoint whose payloads are kept besides the share. A lower number deletes older ones
-    /// at once, and later ones once the stake promises to keep them. `auto` keeps 8,192 slots, and deletes older ones only once other nodes keep them.
+    /// Slots before the finalized checkpoint whose payloads are kept besides the share. A number deletes older ones
+    /// once the stake promises to keep them, and `force:SLOTS` even if no other node has them. `auto` keeps 8,192 slots,
+    /// and deletes older ones only once other nodes keep them.
     /// Default: the data directory's last value, at first `auto`.
     #[arg(long, value_name = "SLOTS|all|auto")]
     payload_retention: Option<Retention>,

@@ -17,6 +17,7 @@ mod offline;
 mod open_chunk;
 mod period_file;
 mod policy;
+mod promises;
 mod proof;
 mod reader;
 mod remote;

@@ -109,7 +109,7 @@ impl HistoryCoverage {
         })
     }
 
-    /// Returns the first slot of the retention. Earlier payloads have expired, unless they are in the share or inherited.
+    /// Returns the first slot of the retention. Earlier payloads can be deleted, unless they are in the share or inherited.
     pub(super) fn get_first_retained_payload_slot(&self) -> Slot {
         self.shares.payload_retention.get_first_kept_slot(self.get_anchor_slot())
     }
@@ -117,7 +117,11 @@ impl HistoryCoverage {
     /// Returns a slot before which every payload has expired.
     pub(super) fn get_first_unexpired_payload_slot(&self) -> Slot {
         match self.shares.share == Share::NONE && self.shares.inherited_payload_end_slot == 0 {
-            true => self.get_first_retained_payload_slot().min(self.shares.first_archived_slot),
+            true => self
+                .shares
+                .payload_retention
+                .get_first_unexpired_slot(self.get_anchor_slot())
+                .min(self.shares.first_archived_slot),
             false => 0,
         }
     }

@@ -1,23 +1,27 @@
 //! The options that say what a node keeps. The history directory stores them, so a start without an option deletes
 //! nothing more than the start before it.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt;
+use std::io::{Error, ErrorKind};
 use std::str::FromStr;
+use std::sync::Arc;
 
-use cassowary_history::CHUNKS_PER_PERIOD;
-use cassowary_types::share::{Share, get_segment};
+use cassowary_types::share::{Segment, Share, get_segment};
 use cassowary_types::{Decode, DecodeError, Encode, Root, Slot};
 
 use super::coverage::get_chunk_slots;
 use super::limits::AUTO_PAYLOAD_RETENTION_SLOTS;
-use super::manifest::BLOCKS_FILE_ID;
-use super::manifest_log::ManifestLog;
 use super::metadata::{Metadata, StoredAnchor};
+use super::promises::StoredBlocks;
 use super::share_policy::{Disposition, SHARE_FILES, SharePolicy};
-use super::store::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, get_data_file_name, needs_migration};
+use super::store::{SLOTS_PER_UNMIGRATED_PAYLOAD_FILE, needs_migration};
 use crate::{Disk, StorageError};
 
 pub(super) const RETENTION_FILE: &str = "retention";
+/// Before an option's number, it permits the deletion of what no other node has promised to keep.
+const FORCE_PREFIX: &str = "force:";
 
 /// The blocks or the payloads that a node keeps besides its share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,8 +31,11 @@ pub enum Retention {
     Auto,
     /// Backfills and keeps all.
     All,
-    /// Backfills and keeps those of this many slots before the anchor.
+    /// Backfills and keeps those of this many slots before the anchor. It deletes an older one once the stake has
+    /// promised to keep it.
     Slots(u64),
+    /// Like `Slots`, and needs no promise.
+    Forced(u64),
 }
 
 impl FromStr for Retention {
@@ -38,9 +45,11 @@ impl FromStr for Retention {
         match text {
             "auto" => Ok(Self::Auto),
             "all" => Ok(Self::All),
-            _ => {
-                text.parse().map(Self::Slots).or(Err("expected a number of slots, `all` or `auto`"))
+            _ => match text.strip_prefix(FORCE_PREFIX) {
+                Some(number) => number.parse().map(Self::Forced),
+                None => text.parse().map(Self::Slots),
             }
+            .or(Err("expected `all`, `auto`, a number of slots, or `force:` and such a number")),
         }
     }
 }
@@ -51,6 +60,7 @@ impl fmt::Display for Retention {
             Self::Auto => formatter.write_str("auto"),
             Self::All => formatter.write_str("all"),
             Self::Slots(slot_count) => slot_count.fmt(formatter),
+            Self::Forced(slot_count) => write!(formatter, "{FORCE_PREFIX}{slot_count}"),
         }
     }
 }
@@ -86,19 +96,28 @@ impl Retention {
     fn get_kept_slot_count(self) -> u64 {
         match self {
             Self::Auto | Self::All => u64::MAX,
-            Self::Slots(slot_count) => slot_count,
+            Self::Slots(slot_count) | Self::Forced(slot_count) => slot_count,
         }
     }
 
-    /// Returns whether this retention lets a node delete what `previous` kept.
-    fn is_below(self, previous: Self) -> bool {
-        self.get_kept_slot_count() < previous.get_kept_slot_count()
-            || (self, previous) == (Self::Auto, Self::All)
+    pub(super) fn is_forced(self) -> bool {
+        matches!(self, Self::Forced(_))
     }
 
-    /// Returns the first slot that has not expired.
+    /// Returns whether this is a number that lets a node delete what `previous` kept.
+    fn is_below(self, previous: Self) -> bool {
+        self.get_kept_slot_count() < previous.get_kept_slot_count()
+            || self.is_forced() && !previous.is_forced()
+    }
+
+    /// Returns the first slot that a number keeps.
     pub fn get_first_kept_slot(self, anchor_slot: Slot) -> Slot {
         anchor_slot.saturating_sub(self.get_kept_slot_count())
+    }
+
+    /// Returns the first slot that is not deleted without a promise.
+    pub(super) fn get_first_unexpired_slot(self, anchor_slot: Slot) -> Slot {
+        if self.is_forced() { self.get_first_kept_slot(anchor_slot) } else { 0 }
     }
 
     /// Returns the first slot whose payload is fetched regardless of the share.
@@ -115,13 +134,19 @@ pub enum ShareOption {
     /// The share rises with the node's stake, from its stored value on.
     Auto,
     Fixed(Share),
+    /// Like `Fixed`. If it is lower, the payloads that leave the share are deleted without a promise.
+    Forced(Share),
 }
 
 impl FromStr for ShareOption {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        if text == "auto" { Ok(Self::Auto) } else { text.parse().map(Self::Fixed) }
+        match text.strip_prefix(FORCE_PREFIX) {
+            Some(share) => share.parse().map(Self::Forced),
+            None if text == "auto" => Ok(Self::Auto),
+            None => text.parse().map(Self::Fixed),
+        }
     }
 }
 
@@ -140,55 +165,33 @@ struct RetentionBackup {
     payload_retention: Retention,
 }
 
-/// Removes the files of the payload store whose first slot `is_deleted` accepts, and those of release 0.5.3 that end
+/// Removes the files of the payload store whose segment `is_deleted` accepts, and those of release 0.5.3 that end
 /// before `first_kept_slot`. Returns their bytes.
 fn delete_payload_files(
     disk: &dyn Disk,
     first_kept_slot: Slot,
-    is_deleted: impl Fn(Slot) -> bool,
+    is_deleted: impl Fn(Segment) -> Result<bool, StorageError>,
 ) -> Result<u64, StorageError> {
-    let is_file_deleted = |name: &str| {
-        let suffix = name.strip_prefix("payloads-").or(name.strip_prefix("payload-table-"))?;
-        Some(match suffix.split_once('.') {
-            Some((slot, _)) => is_deleted(slot.parse().ok().filter(|slot| *slot < Slot::MAX / 2)?),
-            None => {
-                suffix.parse::<Slot>().ok()?.saturating_add(SLOTS_PER_UNMIGRATED_PAYLOAD_FILE)
-                    <= first_kept_slot
-            }
-        })
-    };
-    let mut deleted_bytes = 0;
-    for name in disk.list_files()?.into_iter().filter(|name| is_file_deleted(name) == Some(true)) {
-        deleted_bytes += disk.open_file(&name)?.get_length()?;
-        disk.remove_file(&name)?;
-    }
-    Ok(deleted_bytes)
-}
-
-/// Returns the space of the blocks that `policy` expires to the file system, and returns their bytes. It writes nothing,
-/// so the manifest lists them until `HistoryStore::open`.
-fn free_expired_blocks(
-    disk: &dyn Disk,
-    metadata: Metadata,
-    anchor: &StoredAnchor,
-    policy: SharePolicy,
-) -> Result<u64, StorageError> {
-    let file = disk.open_existing_file(&get_data_file_name(BLOCKS_FILE_ID))?;
-    let Some((file, sequence)) = file.zip(anchor.manifest_sequence) else { return Ok(0) };
-    let mut freed_bytes = 0;
-    for (period, manifest) in ManifestLog::open(disk, metadata, sequence)?.1.manifests {
-        let entries = (period * CHUNKS_PER_PERIOD..).zip(&manifest.chunks).filter(|(index, _)| {
-            policy.classify_blocks(*index, anchor.data.header.slot) == Disposition::Expired
-        });
-        let parts = entries.flat_map(|(_, entry)| &entry.parts).filter(|part| part.has_records());
-        let locations = parts.filter_map(|part| part.blocks.get_location());
-        for location in locations.filter(|it| it.file_id == BLOCKS_FILE_ID) {
-            let offsets = location.extent.offset..location.extent.get_end_offset();
-            freed_bytes += offsets.end - offsets.start;
-            file.punch_hole(offsets)?;
+    let (mut deleted_bytes, mut decisions) = (0, BTreeMap::new());
+    for name in disk.list_files()? {
+        let suffix = name.strip_prefix("payloads-").or(name.strip_prefix("payload-table-"));
+        let Some(suffix) = suffix else { continue };
+        let (slot, extension) = suffix.split_once('.').unzip();
+        let Some(slot) = slot.unwrap_or(suffix).parse().ok().filter(|it| *it < Slot::MAX / 2)
+        else {
+            continue;
+        };
+        let is_file_deleted = match (extension, decisions.entry(get_segment(slot))) {
+            (None, _) => slot + SLOTS_PER_UNMIGRATED_PAYLOAD_FILE <= first_kept_slot,
+            (Some(_), Entry::Occupied(entry)) => *entry.get(),
+            (Some(_), Entry::Vacant(entry)) => *entry.insert(is_deleted(get_segment(slot))?),
+        };
+        if is_file_deleted {
+            deleted_bytes += disk.open_file(&name)?.get_length()?;
+            disk.remove_file(&name)?;
         }
     }
-    Ok(freed_bytes)
+    Ok(deleted_bytes)
 }
 
 /// Writes those of the files of `policy` that are outdated or damaged.
@@ -237,78 +240,116 @@ impl RetentionOptions {
     /// seed gets `new_seed`. Blocks and payloads are deleted before anything is written, so a lower value works on a full disk.
     pub fn apply(
         self,
-        disk: &dyn Disk,
+        disk: Arc<dyn Disk>,
         genesis_block_root: Root,
         new_seed: u64,
     ) -> Result<Retention, StorageError> {
         let metadata = Metadata { genesis_block_root };
-        let anchor = metadata.read_anchor(disk)?;
-        let anchor_slot = anchor.as_ref().map_or(0, |it| it.data.header.slot);
-        let backup: Option<RetentionBackup> = metadata.read_file(disk, RETENTION_FILE)?;
-        let stored = self.load_policy(disk, metadata, anchor.as_ref(), backup, new_seed)?;
+        let anchor = metadata.read_anchor(&*disk)?;
+        let backup: Option<RetentionBackup> = metadata.read_file(&*disk, RETENTION_FILE)?;
+        let stored = self.load_policy(&*disk, metadata, anchor.as_ref(), backup, new_seed)?;
         let policy = self.change_policy(stored);
-        let (stored_retention, retention) = (stored.payload_retention, policy.payload_retention);
+        let SharePolicy { share, block_retention, payload_retention, .. } = policy;
+        if share < stored.share && stored.has_staker() && !self.is_share_forced() {
+            let message = format!(
+                "--history-share is {share}, but other nodes rely on the share of {} that this directory has kept for \
+                 its validators; `{FORCE_PREFIX}{share}` lowers it, and can delete the last copy of a payload",
+                stored.share
+            );
+            return Err(Error::new(ErrorKind::InvalidInput, message).into());
+        }
+        let deleted_bytes = self.free_space(&disk, metadata, anchor.as_ref(), [stored, policy])?;
+        tracing::info!(%share, %block_retention, %payload_retention, deleted_bytes, "history retention");
+        if anchor.is_some_and(|anchor| anchor.data.header.slot > 0) {
+            self.log_warnings(stored, policy);
+        }
+        write_policy_files(&*disk, metadata, policy)?;
+        Ok(payload_retention)
+    }
 
-        let first_kept_slot = retention.get_first_kept_slot(anchor_slot);
-        let deleted_bytes = delete_payload_files(disk, first_kept_slot, |slot| {
-            let segment = get_segment(slot);
-            match policy.classify_payloads(get_chunk_slots(segment), anchor_slot) {
-                Disposition::Kept => false,
-                // The chain store still uses the payloads from the anchor on.
-                Disposition::Surplus => {
-                    stored.contains(segment)
-                        && !policy.contains(segment)
-                        && segment < get_segment(retention.get_first_backfilled_slot(anchor_slot))
-                }
-                Disposition::AwaitingPromise => {
-                    retention.is_below(stored_retention) || stored.contains(segment)
-                }
-                Disposition::Expired => true,
+    fn is_share_forced(self) -> bool {
+        matches!(self.share, Some(ShareOption::Forced(_)))
+    }
+
+    /// Deletes what `policy` expires. If it is lower than `stored`, it also deletes what the stake has promised to keep.
+    /// It writes nothing, and returns the freed bytes.
+    fn free_space(
+        self,
+        disk: &Arc<dyn Disk>,
+        metadata: Metadata,
+        anchor: Option<&StoredAnchor>,
+        [stored, policy]: [SharePolicy; 2],
+    ) -> Result<u64, StorageError> {
+        let anchor_slot = anchor.map_or(0, |it| it.data.header.slot);
+        let (retention, is_share_lowered) = (policy.payload_retention, policy.share < stored.share);
+        let frees_blocks =
+            is_share_lowered || policy.block_retention.is_below(stored.block_retention);
+        let is_retention_lowered = retention.is_below(stored.payload_retention);
+        let classify = |segment| policy.classify_payloads(get_chunk_slots(segment), anchor_slot);
+        let leaves_share = |segment| stored.contains(segment) && !policy.contains(segment);
+        let is_unneeded = |segment| match classify(segment) {
+            Disposition::Kept | Disposition::Expired => false,
+            // The chain store still uses the payloads from the anchor on.
+            Disposition::Surplus => {
+                leaves_share(segment)
+                    && segment < get_segment(retention.get_first_backfilled_slot(anchor_slot))
             }
-        })?;
-        if retention.is_below(stored_retention) {
-            let first_slot = retention.get_first_backfilled_slot(anchor_slot);
-            log_lowered_retention(
-                "payload",
-                stored_retention,
-                retention,
-                first_slot,
-                deleted_bytes,
-            );
-        }
-        let is_block_retention_lowered = policy.block_retention.is_below(stored.block_retention);
-        let deleted_block_bytes = match &anchor {
-            Some(anchor) if is_block_retention_lowered || policy.share < stored.share => {
-                free_expired_blocks(disk, metadata, anchor, policy)?
-            }
-            _ => 0,
+            Disposition::AwaitingPromise => leaves_share(segment) || is_retention_lowered,
         };
-        if is_block_retention_lowered {
-            let first_slot = policy.get_first_recent_block_slot(anchor_slot);
-            log_lowered_retention(
-                "block",
-                stored.block_retention,
-                policy.block_retention,
-                first_slot,
-                deleted_block_bytes,
-            );
+        let first_slot = retention.get_first_unexpired_slot(anchor_slot);
+        let mut freed_bytes = delete_payload_files(&**disk, first_slot, |segment| {
+            Ok(classify(segment) == Disposition::Expired
+                || self.is_share_forced() && leaves_share(segment) && is_unneeded(segment))
+        })?;
+        if !frees_blocks && !is_retention_lowered {
+            return Ok(freed_bytes);
         }
-        if policy.share < stored.share && anchor_slot > 0 {
-            let segment_count = (0..get_segment(anchor_slot))
-                .filter(|it| stored.contains(*it) && !policy.contains(*it))
-                .count();
+        let blocks = StoredBlocks::open(disk, metadata, anchor)?;
+        freed_bytes += delete_payload_files(&**disk, 0, |segment| {
+            // A node without the blocks has deleted them after a promise, or has fetched the payloads from others.
+            Ok(is_unneeded(segment)
+                && (blocks.has_only_records(segment) && !stored.block_retention.is_forced()
+                    || blocks.is_promised(segment)?))
+        })?;
+        for segment in (0..blocks.get_segment_count()).filter(|_| frees_blocks) {
+            let is_freed = match policy.classify_blocks(segment, anchor_slot) {
+                Disposition::Kept | Disposition::Surplus => false,
+                Disposition::AwaitingPromise => blocks.is_promised(segment)?,
+                Disposition::Expired => true,
+            };
+            freed_bytes += if is_freed { blocks.free_blocks(segment)? } else { 0 };
+        }
+        Ok(freed_bytes)
+    }
+
+    fn log_warnings(self, stored: SharePolicy, policy: SharePolicy) {
+        if policy.share < stored.share && self.is_share_forced() {
             tracing::warn!(
-                segment_count,
-                deleted_bytes,
                 "--history-share is lowered from {} to {}: the old payloads of the segments that leave the share are \
-                 deleted now, even if no other node has them, and their blocks follow",
+                 deleted now, even if no other node has them",
                 stored.share,
                 policy.share
             );
         }
-        tracing::info!(share = %policy.share, block_retention = %policy.block_retention, payload_retention = %retention, "history retention");
-        write_policy_files(disk, metadata, policy)?;
-        Ok(retention)
+        for (kind, previous, retention) in [
+            ("block", stored.block_retention, policy.block_retention),
+            ("payload", stored.payload_retention, policy.payload_retention),
+        ] {
+            if retention.is_forced() && retention.is_below(previous) {
+                tracing::warn!(
+                    "--{kind}-retention is lowered from {previous} to {retention}: older {kind}s outside the share are \
+                     deleted from now on, even if no other node has them"
+                );
+            } else if matches!(retention, Retention::Slots(_))
+                && policy.first_archived_slot == Slot::MAX
+                && !policy.is_awaiting_update
+            {
+                tracing::warn!(
+                    "--{kind}-retention {retention} deletes nothing before the first archived slot, and this chain has \
+                     none; `{FORCE_PREFIX}{retention}` deletes older {kind}s, even if no other node has them"
+                );
+            }
+        }
     }
 
     /// Returns the policy with which the options are compared. It has `new_seed` unless the directory stores one.
@@ -348,43 +389,20 @@ impl RetentionOptions {
     fn change_policy(self, stored: SharePolicy) -> SharePolicy {
         let mut policy = stored;
         match self.share {
-            Some(ShareOption::Fixed(share)) => {
+            Some(ShareOption::Fixed(share) | ShareOption::Forced(share)) => {
                 (policy.share, policy.is_share_explicit) = (share, true)
             }
             Some(ShareOption::Auto) => policy.is_share_explicit = false,
             None => {}
         }
         policy.block_retention = self.block_retention.unwrap_or(stored.block_retention);
-        if policy.block_retention.get_kept_slot_count()
-            < stored.block_retention.get_kept_slot_count()
-        {
+        if policy.block_retention.is_below(stored.block_retention) {
             policy.inherited_block_end_slot = 0;
         }
         policy.payload_retention = self.payload_retention.unwrap_or(stored.payload_retention);
-        if policy.payload_retention.get_kept_slot_count()
-            < stored.payload_retention.get_kept_slot_count()
-        {
+        if policy.payload_retention.is_below(stored.payload_retention) {
             policy.inherited_payload_end_slot = 0;
         }
         policy
     }
-}
-
-fn log_lowered_retention(
-    kind: &str,
-    previous: Retention,
-    retention: Retention,
-    first_kept_slot: Slot,
-    deleted_bytes: u64,
-) {
-    let condition = match retention {
-        Retention::Auto => "once the stake keeps them and other nodes announce them",
-        _ => "even if no other node has them",
-    };
-    tracing::warn!(
-        first_kept_slot,
-        deleted_bytes,
-        "--{kind}-retention is lowered from {previous} to {retention}: older {kind}s outside the share are deleted \
-         from now on, {condition}"
-    );
 }

@@ -28,7 +28,7 @@ pub struct ShareReport {
     pub old_missing_segments: Vec<Segment>,
     /// The stored segments that `HistoryStore::prune` deletes if its caller releases them.
     pub surplus_segments: Vec<Segment>,
-    /// The same for the payloads outside an explicit retention, which need only a promise.
+    /// The same for the data outside a numeric retention, which need only a promise.
     pub unretained_segments: Vec<Segment>,
     /// The slots whose data the node will keep if they are in its share, also at its disk reserve.
     pub promised_slots: Range<Slot>,
@@ -82,6 +82,15 @@ impl HistoryCoverage {
         self.has_any_block(segment) && self.classify_blocks(segment) == Disposition::Surplus
             || self.has_any_payload(segment)
                 && self.classify_payloads(get_chunk_slots(segment)) == Disposition::Surplus
+    }
+
+    fn awaits_promise(&self, segment: Segment) -> bool {
+        let (has_blocks, blocks) = (self.has_any_block(segment), self.classify_blocks(segment));
+        // A forced retention deletes blocks without their promise, which is then unknown.
+        has_blocks && blocks == Disposition::AwaitingPromise
+            || self.has_any_payload(segment)
+                && self.classify_payloads(get_chunk_slots(segment)) == Disposition::AwaitingPromise
+                && (has_blocks || blocks != Disposition::Expired)
     }
 
     pub fn get_share(&self) -> Share {
@@ -153,13 +162,7 @@ impl HistoryCoverage {
             stored_segment_count: (own_segments.len() - absent_segments.len()) as u64,
             missing_segments: missing_segments.into_iter().collect(),
             old_missing_segments: old_missing_segments.into_iter().collect(),
-            unretained_segments: Vec::from_iter(segments.clone().filter(|it| {
-                // An explicit retention deletes blocks without their promise, which is then unknown.
-                self.has_any_payload(*it)
-                    && self.classify_payloads(get_chunk_slots(*it)) == Disposition::AwaitingPromise
-                    && (self.has_any_block(*it)
-                        || self.classify_blocks(*it) != Disposition::Expired)
-            })),
+            unretained_segments: segments.clone().filter(|it| self.awaits_promise(*it)).collect(),
             surplus_segments: segments.filter(|it| self.is_surplus(*it)).collect(),
             promised_slots: policy.get_promised_slots(self.get_anchor_slot()),
         }

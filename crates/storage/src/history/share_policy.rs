@@ -29,9 +29,9 @@ pub(super) enum Disposition {
     Kept,
     /// They are deleted once the stake has promised to keep them, and other nodes announce them.
     Surplus,
-    /// Payloads that an explicit retention deletes once the stake has promised to keep them.
+    /// A numeric retention deletes them once the stake has promised to keep them.
     AwaitingPromise,
-    /// An explicit retention deletes them.
+    /// A forced retention deletes them.
     Expired,
 }
 
@@ -65,8 +65,7 @@ impl Staker {
 
     /// A node can change its validators, and validators can move to another `node_key`. Only both make another staker.
     fn is_successor_of(self, previous: Self) -> bool {
-        previous == Self::default()
-            || self.node_prefix == previous.node_prefix
+        self.node_prefix == previous.node_prefix
             || self.validators_prefix == previous.validators_prefix
     }
 }
@@ -176,13 +175,15 @@ impl SharePolicy {
                 *slot = end_slot;
             }
         }
+        // Release 0.6.0 stored no owner without stake. Any copy may have such a seed, so no staker inherits it.
+        let is_seed_new = self.seed_owner == Staker::default() && self.is_awaiting_update;
         if let Some(owner) = update.staker
-            && (owner.has_stake() || self.seed_owner == Staker::default())
+            && (owner.has_stake() || is_seed_new)
         {
             // The loss bound needs independent seeds, and operators copy data directories to start further nodes.
-            if !owner.is_successor_of(self.seed_owner) {
+            if !is_seed_new && !owner.is_successor_of(self.seed_owner) {
                 tracing::warn!(
-                    "another node has used this data directory; drawing a new seed, and keeping all stored history"
+                    "another node may have used this data directory; drawing a new seed, and keeping all stored history"
                 );
                 let hash = hash_parts(&[&self.seed.to_le_bytes(), &owner.node_prefix]);
                 self.seed = get_root_prefix(hash);
@@ -209,8 +210,8 @@ impl SharePolicy {
     /// Returns the slots whose data the node will keep if they are in its share, whatever happens to its disk.
     pub fn get_promised_slots(&self, anchor_slot: Slot) -> Range<Slot> {
         let first_slot = match self.payload_retention {
-            Retention::Slots(_) => self.first_archived_slot,
-            Retention::Auto | Retention::All => 0,
+            Retention::Forced(_) => self.first_archived_slot,
+            Retention::Auto | Retention::All | Retention::Slots(_) => 0,
         };
         let end_segment = get_segment(anchor_slot) + PROMISED_SEGMENT_COUNT;
         first_slot..end_segment.min(self.first_declined_segment) * SLOTS_PER_CHUNK
@@ -218,6 +219,11 @@ impl SharePolicy {
 
     pub fn contains(&self, segment: Segment) -> bool {
         self.share.contains(self.seed, segment)
+    }
+
+    /// Returns whether validators have run under the seed, and so may have promised the share.
+    pub fn has_staker(&self) -> bool {
+        self.seed_owner.has_stake()
     }
 
     pub fn is_full(&self) -> bool {
@@ -238,12 +244,14 @@ impl SharePolicy {
         }
     }
 
-    /// The validators of an earlier slot may have kept no share, so a default deletes nothing there.
+    /// The validators before the first archived slot may have kept no share, so only force deletes anything there.
     fn classify_unneeded(&self, retention: Retention, first_slot: Slot) -> Disposition {
         match retention {
-            Retention::Slots(_) => Disposition::Expired,
-            Retention::Auto if first_slot >= self.first_archived_slot => Disposition::Surplus,
-            Retention::Auto | Retention::All => Disposition::Kept,
+            Retention::Forced(_) => Disposition::Expired,
+            _ if first_slot < self.first_archived_slot => Disposition::Kept,
+            Retention::Slots(_) => Disposition::AwaitingPromise,
+            Retention::Auto => Disposition::Surplus,
+            Retention::All => Disposition::Kept,
         }
     }
 
@@ -272,14 +280,7 @@ impl SharePolicy {
         if self.is_awaiting_update || slots.start < self.inherited_payload_end_slot {
             Disposition::Kept
         } else if slots.end <= first_retained_slot && !is_in_share {
-            match self.classify_unneeded(retention, slots.start) {
-                Disposition::Expired
-                    if slots.start >= self.first_archived_slot && !self.is_full() =>
-                {
-                    Disposition::AwaitingPromise
-                }
-                disposition => disposition,
-            }
+            self.classify_unneeded(retention, slots.start)
         } else if segment >= self.first_declined_segment && slots.start >= self.first_archived_slot
         {
             Disposition::Surplus

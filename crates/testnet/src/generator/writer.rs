@@ -93,7 +93,7 @@ impl Writer {
         let disk = Arc::new(OsDisk::open(&directory.join(DATA_DIRECTORY).join(HISTORY_DIRECTORY))?);
         let history_options = HistoryOptions {
             history_slots: None,
-            payload_retention: options.payload_retention.map_or(Retention::All, Retention::Slots),
+            payload_retention: options.payload_retention.map_or(Retention::All, Retention::Forced),
         };
         let genesis_block = GeneratedBlock {
             record: state.create_block_record(genesis.block.clone(), root, state.get_field_roots()),

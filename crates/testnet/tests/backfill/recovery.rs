@@ -181,7 +181,7 @@ fn history_slots_and_payload_retention_limit_the_download() {
     let mut network = Network::new(6);
     network.add_holder();
     let options =
-        HistoryOptions { history_slots: Some(1000), payload_retention: Retention::Slots(70) };
+        HistoryOptions { history_slots: Some(1000), payload_retention: Retention::Forced(70) };
     let joiner = network.add_empty_node(options);
     network.get_node(joiner).initialize(get_anchor(LAST_EPOCH));
     network.run_until_complete(joiner);
@@ -200,7 +200,8 @@ fn history_slots_and_payload_retention_limit_the_download() {
 fn node_without_history_misses_nothing_and_sends_no_request() {
     let mut network = Network::new(9);
     network.add_holder();
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
     let node = network.add_empty_node(options);
     network.get_node(node).initialize(get_anchor(LAST_EPOCH - 9));
     for epoch in [LAST_EPOCH - 3, LAST_EPOCH] {
@@ -231,7 +232,7 @@ fn retention_beyond_that_of_all_peers_completes_the_blocks_and_reports_no_source
 fn backfill_completes_beside_a_chain_store_that_is_older_than_the_history() {
     let mut network = Network::new(9);
     let options =
-        HistoryOptions { payload_retention: Retention::Slots(0), ..HistoryOptions::default() };
+        HistoryOptions { payload_retention: Retention::Forced(0), ..HistoryOptions::default() };
     let (old_node, new_node) = (network.add_joiner(1), network.add_joiner(100));
     network.get_node(old_node).finalize(3);
     let chain_disk = network.remove_node(old_node).chain_disk.copy_synced();

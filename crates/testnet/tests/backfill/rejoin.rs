@@ -145,7 +145,8 @@ fn distant_checkpoint_waits_for_a_peer_with_its_link() {
 fn node_with_a_gap_that_it_does_not_backfill_advertises_only_recent_history() {
     let mut network = Network::new(12);
     network.add_holder();
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
     let node = network.add_empty_node(options);
     network.get_node(node).initialize(get_anchor(0));
     network.get_node(node).finalize(3);

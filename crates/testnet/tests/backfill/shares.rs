@@ -37,7 +37,7 @@ fn add_node_with_options(
 ) -> PeerId {
     let (disk, mut config) = (Arc::<MemoryDisk>::default(), FIXTURE.config.clone());
     config.schedule = config.schedule.with_first_archived_payload_slot(0);
-    let payload_retention = options.apply(&*disk, config.genesis_block_root, SEED).unwrap();
+    let payload_retention = options.apply(disk.clone(), config.genesis_block_root, SEED).unwrap();
     let snapshots = SnapshotStore::open(disk.clone(), config.genesis_block_root).unwrap();
     let options = HistoryOptions { payload_retention, ..Default::default() };
     let peer = network.add_node(Node::open_with_config(
@@ -275,7 +275,7 @@ fn backfill_pauses_at_the_reserve() {
 }
 
 #[test]
-fn explicit_retention_keeps_unpromised_payloads_until_the_reserve() {
+fn explicit_retention_keeps_unpromised_payloads_also_at_the_reserve() {
     let mut network = Network::new(10);
     let options = RetentionOptions {
         share: "0".parse().ok(),
@@ -292,5 +292,5 @@ fn explicit_retention_keeps_unpromised_payloads_until_the_reserve() {
     assert!(ranges.iter().any(|range| range.contains(&UNPROMISED_SLOTS.start)), "{ranges:?}");
     set_available_bytes(&network, node, 1 << 30);
     network.run_for(2 * FIXTURE.config.get_slot_duration());
-    assert_eq!(list_stored(&network), [false; 3]);
+    assert_eq!(list_stored(&network), [false, true, true]);
 }

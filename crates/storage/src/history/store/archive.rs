@@ -74,7 +74,8 @@ impl HistoryStore {
     ) -> Result<(), StorageError> {
         let Some(first_slot) = source.get_first_slot()? else { return Ok(()) };
         self.archive_blocks(source, first_slot..finalized_slot + 1)?;
-        let kept_slot = self.staged.shares.payload_retention.get_first_kept_slot(anchor.get_slot());
+        let kept_slot =
+            self.staged.shares.payload_retention.get_first_unexpired_slot(anchor.get_slot());
         self.payload_batch.commit()?;
         for (slot, _) in
             self.shared.payloads.list(finalized_slot.max(kept_slot)..anchor.get_slot())?

@@ -44,8 +44,8 @@ impl HistoryStore {
         Ok(space)
     }
 
-    /// Deletes the blocks that an explicit retention has expired, the surplus in `released_segments`, and the payloads
-    /// that await a promise in `promised_segments`. Both are in ascending order.
+    /// Deletes the blocks that a forced retention has expired, the surplus in `released_segments`, and what
+    /// awaits a promise in `promised_segments`. Both are in ascending order.
     pub fn prune(
         &mut self,
         released_segments: &[Segment],

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use cassowary_history::CHUNKS_PER_PERIOD;
 use cassowary_types::constants::{SLOTS_PER_CHUNK, SLOTS_PER_PERIOD};
+use cassowary_types::share::Segment;
 use cassowary_types::{Period, Root, Slot, get_period};
 
 use super::migration::{has_unmigrated_payloads, migrate_chunks, needs_migration};
 use super::{HistoryStore, parse_data_file_name};
-use crate::history::manifest::{Item, ItemState, RECORDS_FILE_ID};
+use crate::history::manifest::{BLOCKS_FILE_ID, Item, ItemState, RECORDS_FILE_ID};
 use crate::history::manifest_log::ManifestLog;
 use crate::history::metadata::{COPY_COUNT, Metadata, StoredAnchor};
 use crate::history::share_policy::{Disposition, SharePolicy};
@@ -33,17 +34,35 @@ impl HistoryStore {
         };
         store.migrate_payloads()?;
         store.schedule_start_payload_checks()?;
-        // `RetentionOptions::apply` may have freed them already.
-        let staged = &store.staged;
-        let expired_segments = Vec::from_iter(staged.get_finalized_segments().filter(|segment| {
-            staged.has_any_block(*segment)
-                && staged.classify_blocks(*segment) == Disposition::Expired
-        }));
+        let expired_segments = store.list_expired_blocks()?;
         match expired_segments.is_empty() {
             true => store.commit()?,
             false => store.remove_blocks(expired_segments)?,
         }
         Ok(store)
+    }
+
+    /// Returns the segments whose blocks `RetentionOptions::apply` has freed, or may have.
+    fn list_expired_blocks(&self) -> Result<Vec<Segment>, StorageError> {
+        let (staged, mut segments) = (&self.staged, Vec::new());
+        let is_freed = |segment| {
+            let mut locations =
+                staged.iter_block_parts_of(segment).filter_map(|part| part.blocks.get_location());
+            let location = locations.find(|it| it.file_id == BLOCKS_FILE_ID);
+            let Some((file, location)) = staged.files.get(&BLOCKS_FILE_ID).zip(location) else {
+                return Ok(false);
+            };
+            let middle = location.extent.length as usize / 2;
+            location.extent.read(&**file, location.tag, middle..middle + 1).map(|it| it.is_none())
+        };
+        for segment in staged.get_finalized_segments().filter(|it| staged.has_any_block(*it)) {
+            match staged.classify_blocks(segment) {
+                Disposition::Expired => segments.push(segment),
+                Disposition::AwaitingPromise if is_freed(segment)? => segments.push(segment),
+                _ => {}
+            }
+        }
+        Ok(segments)
     }
 
     /// Fails if `disk` is of another network or of an unknown format, and returns whether `open` would migrate it.

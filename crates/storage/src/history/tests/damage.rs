@@ -74,7 +74,7 @@ fn damaged_block_whose_chunk_no_peer_has_stays_missing_and_releases_the_source()
 
 #[test]
 fn lost_file_of_the_join_chunk_is_reported_and_replaced_at_any_retention() {
-    for payload_retention in [Retention::All, Retention::Slots(0)] {
+    for payload_retention in [Retention::All, Retention::Forced(0)] {
         let (disk, options) =
             (Arc::<MemoryDisk>::default(), HistoryOptions { payload_retention, ..NO_BACKFILL });
         let mut store = CHAIN.open_store(disk.clone(), options);
@@ -90,7 +90,7 @@ fn lost_file_of_the_join_chunk_is_reported_and_replaced_at_any_retention() {
 #[test]
 fn damaged_chunk_stays_required_across_the_loss_of_a_manifest_copy() {
     let disk = Arc::<MemoryDisk>::default();
-    let options = HistoryOptions { payload_retention: Retention::Slots(0), ..NO_BACKFILL };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0), ..NO_BACKFILL };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 0, 700).unwrap();
     disk.open_file("data-0").unwrap().write_at(50_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 1);

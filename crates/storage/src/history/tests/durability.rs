@@ -11,7 +11,7 @@ fn iter_verified_slots(coverage: &HistoryCoverage) -> impl Iterator<Item = Slot>
 #[test]
 fn crash_at_any_write_keeps_all_that_was_reported() {
     let options =
-        HistoryOptions { history_slots: Some(300), payload_retention: Retention::Slots(6) };
+        HistoryOptions { history_slots: Some(300), payload_retention: Retention::Forced(6) };
     let peer = CHAIN.create_holder(8180).0.get_reader();
     // A joiner backfills, then archives across a period boundary and prunes payloads.
     let run = |store: &mut HistoryStore| {

@@ -311,7 +311,7 @@ fn jump_to_the_end_of_block_roots_keeps_every_verified_slot() {
 
 #[test]
 fn crash_during_an_anchor_jump_keeps_verified_slots_readable() {
-    let options = HistoryOptions { history_slots: None, payload_retention: Retention::Slots(0) };
+    let options = HistoryOptions { history_slots: None, payload_retention: Retention::Forced(0) };
     let (_, intact_disk) = CHAIN.create_holder(8300);
     for write_count in 0.. {
         let disk = Arc::new(intact_disk.copy_synced());

@@ -84,7 +84,7 @@ fn directory_of_release_0_5_3_serves_the_same_after_its_migration() {
     assert_eq!(audit_history(Arc::new(disk.copy_synced())).unwrap().failed_count, 0);
 
     // The payloads of the lost chunk return with it, although its peer has none.
-    let options = HistoryOptions { payload_retention: Retention::Slots(0), ..KEEP_ALL };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0), ..KEEP_ALL };
     let mut peer = OLD_CHAIN.open_store(Arc::default(), options);
     OLD_CHAIN.archive(&mut peer, 0, ANCHOR_SLOT).unwrap();
     store.set_anchor(OLD_CHAIN.get_anchor(ANCHOR_SLOT)).unwrap();

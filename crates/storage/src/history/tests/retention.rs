@@ -47,7 +47,7 @@ fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
 fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
     for history_slots in [Some(0), Some(300)] {
         let disk = Arc::<MemoryDisk>::default();
-        let options = HistoryOptions { history_slots, payload_retention: Retention::Slots(0) };
+        let options = HistoryOptions { history_slots, payload_retention: Retention::Forced(0) };
         let mut store = CHAIN.open_store(disk.clone(), options);
         store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
         backfill(&mut store, &HOLDER).unwrap();
@@ -74,7 +74,7 @@ fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
 fn damaged_chunk_roots_invalidate_no_slot() {
     let disk = Arc::<MemoryDisk>::default();
     let options =
-        HistoryOptions { history_slots: Some(300), payload_retention: Retention::Slots(0) };
+        HistoryOptions { history_slots: Some(300), payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(disk.clone(), options);
     store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -95,7 +95,8 @@ fn damaged_chunk_roots_invalidate_no_slot() {
 #[test]
 fn higher_retention_fetches_the_payloads_of_a_join_chunk() {
     let disk = Arc::<MemoryDisk>::default();
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
     let mut store =
         CHAIN.open_store(disk, HistoryOptions { payload_retention: Retention::All, ..options });
@@ -112,7 +113,7 @@ fn higher_retention_fetches_the_payloads_of_a_join_chunk() {
 #[test]
 fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
     for (history_slots, payload_retention, release_slot) in [
-        (None, Retention::Slots(200), 8400),
+        (None, Retention::Forced(200), 8400),
         (None, Retention::All, 24_600),
         (Some(0), Retention::All, 8210),
     ] {
@@ -251,7 +252,7 @@ fn lost_manifest_or_payload_file_is_fetched_again_without_backfill() {
 fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
     for join_slot in [608, 8128] {
         let options =
-            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
         let mut store = CHAIN.open_store(Arc::default(), options);
         let mut first_slot = join_slot;
         for slot in [join_slot, 8160, 8500] {
@@ -268,7 +269,8 @@ fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
 
 #[test]
 fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(255).1, options);
     store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -277,7 +279,8 @@ fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
 
 #[test]
 fn join_chunk_keeps_its_records_after_a_distant_rejoin() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(Arc::default(), options);
     for slot in [600, 8400] {
         CHAIN.archive(&mut store, 600, slot).unwrap();
@@ -294,7 +297,7 @@ fn join_chunk_keeps_its_records_after_one_finalization_of_over_a_period() {
     // In the first sequence, only the source has the block roots of slots 8,161 to 8,191.
     for slots in [[8100, 8160, 24_600], [8100, 8210, 24_600]] {
         let options =
-            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
         let mut store = CHAIN.open_store(Arc::default(), options);
         for slot in slots {
             CHAIN.archive(&mut store, 8100, slot).unwrap();
@@ -361,7 +364,8 @@ fn failed_commits_leave_no_payloads_on_disk() {
 
 #[test]
 fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::Slots(0) };
+    let options =
+        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(320).1, options);
     store.set_anchor(CHAIN.get_anchor(640)).unwrap();
     let reader = store.get_reader();
@@ -371,10 +375,10 @@ fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
     CHAIN.check_verified_ranges(&reader, 97);
 }
 
-fn apply_retention(disk: &MemoryDisk, requested: Option<Retention>) -> HistoryOptions {
+fn apply_retention(disk: &Arc<MemoryDisk>, requested: Option<Retention>) -> HistoryOptions {
     let genesis_root = CHAIN.builder.get_config().genesis_block_root;
     let payload_retention = RetentionOptions { payload_retention: requested, ..Default::default() }
-        .apply(disk, genesis_root, 1)
+        .apply(disk.clone(), genesis_root, 1)
         .unwrap();
     HistoryOptions { history_slots: None, payload_retention }
 }
@@ -393,7 +397,7 @@ fn default_retention_keeps_every_payload_of_a_follower() {
 
 #[test]
 fn default_joiner_completes_beside_peers_without_old_payloads() {
-    let options = HistoryOptions { payload_retention: Retention::Slots(8192), ..KEEP_ALL };
+    let options = HistoryOptions { payload_retention: Retention::Forced(8192), ..KEEP_ALL };
     let mut peer = CHAIN.open_store(Arc::default(), options);
     CHAIN.archive(&mut peer, 0, 16_383).unwrap();
     let mut joiner = CHAIN.open_store(Arc::default(), HistoryOptions::default());
@@ -407,7 +411,7 @@ fn default_joiner_completes_beside_peers_without_old_payloads() {
 #[test]
 fn only_an_explicit_option_changes_the_stored_retention() {
     let disk = CHAIN.create_holder(16_383).1;
-    for retention in [Retention::All, Retention::Slots(16_000)] {
+    for retention in [Retention::All, Retention::Forced(16_000)] {
         for requested in [Some(retention), None] {
             let options = apply_retention(&disk, requested);
             assert_eq!(options.payload_retention, retention);
@@ -416,12 +420,12 @@ fn only_an_explicit_option_changes_the_stored_retention() {
     }
     disk.open_file("retention").unwrap().write_at(58, b"0").unwrap();
     disk.open_file("retention").unwrap().write_at(57, b"0").unwrap();
-    assert_eq!(apply_retention(&disk, None).payload_retention, Retention::Slots(16_000));
+    assert_eq!(apply_retention(&disk, None).payload_retention, Retention::Forced(16_000));
 }
 
 #[test]
 fn lower_retention_deletes_payloads_before_its_first_write() {
-    let (disk, retention) = (CHAIN.create_holder(8500).1, Some(Retention::Slots(100)));
+    let (disk, retention) = (CHAIN.create_holder(8500).1, Some(Retention::Forced(100)));
     let update = ShareUpdate {
         default_share: Some(Default::default()),
         staker: None,
@@ -433,7 +437,7 @@ fn lower_retention_deletes_payloads_before_its_first_write() {
     disk.fail_after(2);
     let genesis_root = CHAIN.builder.get_config().genesis_block_root;
     RetentionOptions { payload_retention: retention, ..Default::default() }
-        .apply(&*disk, genesis_root, 1)
+        .apply(disk.clone(), genesis_root, 1)
         .unwrap_err();
     let names = disk.list_files().unwrap().into_iter().filter(|it| it.starts_with("payloads-"));
     let expected =
@@ -449,7 +453,7 @@ fn lower_retention_deletes_payloads_before_its_first_write() {
 fn joiner_proves_against_a_checkpoint_before_its_join() {
     let disk = Arc::<MemoryDisk>::default();
     let mut store =
-        CHAIN.open_store(disk.clone(), apply_retention(&disk, Some(Retention::Slots(0))));
+        CHAIN.open_store(disk.clone(), apply_retention(&disk, Some(Retention::Forced(0))));
     store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
     CHAIN.check_record(&store.get_reader(), 8200, 8224);

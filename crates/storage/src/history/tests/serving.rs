@@ -207,7 +207,7 @@ fn response_for_a_replaced_anchor_is_accepted_or_stale_but_never_invalid() {
 fn retention_limits_backfill_and_frees_payload_files() {
     let disk = Arc::<MemoryDisk>::default();
     let options =
-        HistoryOptions { history_slots: Some(7500), payload_retention: Retention::Slots(200) };
+        HistoryOptions { history_slots: Some(7500), payload_retention: Retention::Forced(200) };
     let mut joiner = CHAIN.open_store(disk.clone(), options);
     let reader = joiner.get_reader();
     let payloads = joiner.get_payload_store().clone();

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use cassowary_types::p2p::PeerId;
-use cassowary_types::share::{Segment, Share, get_segment};
+use cassowary_types::share::{Segment, Share, get_segment, is_segment_promised};
 
 use super::*;
 use crate::DiskSpace;
@@ -24,7 +24,7 @@ pub(super) fn create_update(share: &str) -> ShareUpdate {
 
 fn start_node(disk: &Arc<MemoryDisk>, options: RetentionOptions) -> HistoryStore {
     let payload_retention =
-        options.apply(&**disk, CHAIN.builder.get_config().genesis_block_root, SEED).unwrap();
+        options.apply(disk.clone(), CHAIN.builder.get_config().genesis_block_root, SEED).unwrap();
     CHAIN.open_store(disk.clone(), HistoryOptions { history_slots: None, payload_retention })
 }
 
@@ -155,7 +155,7 @@ fn default_deletes_nothing_before_the_first_archived_slot() {
 #[test]
 fn share_survives_a_start_without_keys_or_options_and_damage_to_one_copy() {
     let retention =
-        RetentionOptions { payload_retention: Some(Retention::Slots(8400)), ..Default::default() };
+        RetentionOptions { payload_retention: Some(Retention::Forced(8400)), ..Default::default() };
     let disk = create_follower(retention, create_update("0.5")).1;
     for name in ["share-0", "share-1", "share-0"] {
         disk.open_file(name).unwrap().write_at(60, b"damage").unwrap();
@@ -185,7 +185,7 @@ fn payload_retention_survives_a_missing_or_damaged_retention_file() {
 
 #[test]
 fn unchanged_retentions_delete_nothing_after_the_loss_of_the_seed() {
-    let retention = Some(Retention::Slots(8400));
+    let retention = Some(Retention::Forced(8400));
     let options =
         RetentionOptions { block_retention: retention, payload_retention: retention, share: None };
     let disk = create_follower(options, create_update("0.5")).1;
@@ -205,8 +205,8 @@ fn unchanged_retentions_delete_nothing_after_the_loss_of_the_seed() {
 #[test]
 fn lost_inherited_payload_is_required_only_within_the_retention_or_a_share() {
     for (retention, first_archived_slot, is_required) in [
-        (Retention::Slots(8400), None, false),
-        (Retention::Slots(8400), Some(0), true),
+        (Retention::Forced(8400), None, false),
+        (Retention::Forced(8400), Some(0), true),
         (Retention::Auto, None, true),
     ] {
         let options = RetentionOptions { payload_retention: Some(retention), ..Default::default() };
@@ -231,10 +231,10 @@ fn history_without_a_seed_stays_until_its_retention_is_lowered() {
     let (disk, update) = (create_unseeded_disk(), create_update("0.25"));
     check_stored(&restart_and_prune(&disk, Default::default(), update), |_| true, |_| true);
     let options =
-        RetentionOptions { block_retention: Some(Retention::Slots(0)), ..Default::default() };
+        RetentionOptions { block_retention: Some(Retention::Forced(0)), ..Default::default() };
     check_stored(&restart_and_prune(&disk, options, update), is_in_share("0.25"), |_| true);
     let options =
-        RetentionOptions { payload_retention: Some(Retention::Slots(8400)), ..Default::default() };
+        RetentionOptions { payload_retention: Some(Retention::Forced(8400)), ..Default::default() };
     check_stored(
         &restart_and_prune(&disk, options, update),
         is_in_share("0.25"),
@@ -245,7 +245,7 @@ fn history_without_a_seed_stays_until_its_retention_is_lowered() {
 #[test]
 fn explicit_retention_waits_for_the_stake_of_a_new_seed() {
     let options =
-        RetentionOptions { payload_retention: Some(Retention::Slots(0)), ..Default::default() };
+        RetentionOptions { payload_retention: Some(Retention::Forced(0)), ..Default::default() };
     let disk = create_unseeded_disk();
     let unknown_stake = ShareUpdate { default_share: None, ..create_update("0") };
     check_stored(&restart_and_prune(&disk, options, unknown_stake), |_| true, |_| true);
@@ -259,12 +259,12 @@ fn lower_share_deletes_payloads_before_its_first_write_and_stays_below_the_stake
     let (disk, update) =
         (create_follower(Default::default(), create_update("1")).1, create_update("1"));
     disk.fail_after(2);
-    set_share("0.25")
-        .apply(&*disk, CHAIN.builder.get_config().genesis_block_root, SEED)
+    set_share("force:0.25")
+        .apply(disk.clone(), CHAIN.builder.get_config().genesis_block_root, SEED)
         .unwrap_err();
     disk.fail_after(u64::MAX);
     let file_count = disk.list_files().unwrap().len();
-    check_stored(&start_node(&disk, set_share("0.25")), |_| true, is_in_share("0.25"));
+    check_stored(&start_node(&disk, set_share("force:0.25")), |_| true, is_in_share("0.25"));
     assert_eq!(disk.list_files().unwrap().len(), file_count);
     check_stored(
         &restart_and_prune(&disk, Default::default(), update),
@@ -450,14 +450,16 @@ fn lower_block_retention_frees_space_before_its_first_write() {
     let (coverage, root) =
         (store.get_reader().get_coverage(), CHAIN.builder.get_config().genesis_block_root);
     let full_disk = super::migration::LimitedDisk::without_writes(&disk);
-    create_options(Retention::Slots(0)).apply(&full_disk, root, SEED).unwrap_err();
+    create_options(Retention::Forced(0))
+        .apply(Arc::new(full_disk.clone()), root, SEED)
+        .unwrap_err();
     let (disk, bytes) = (full_disk.disk.clone(), read_file(&full_disk.disk, "data-0"));
     for segment in [0, 1, 2, 32] {
         let extent = get_part(&coverage, segment).blocks.get_location().unwrap().extent;
         let middle = (extent.offset + extent.get_end_offset()) as usize / 2;
         assert_eq!(bytes[middle..][..256] != [0; 256], is_in_share("0.25")(segment), "{segment}");
     }
-    let store = start_node(&disk, create_options(Retention::Slots(0)));
+    let store = start_node(&disk, create_options(Retention::Forced(0)));
     check_stored(&store, is_in_share("0.25"), |_| true);
 }
 
@@ -480,10 +482,10 @@ fn copy_of_a_directory_without_stake_gets_its_own_seed_with_its_first_stake() {
 
 #[test]
 fn payloads_whose_blocks_have_expired_are_not_offered_for_deletion() {
-    let retention = Some(Retention::Slots(0));
+    let retention = Some(Retention::Forced(0));
     let options = RetentionOptions {
         block_retention: retention,
-        payload_retention: retention,
+        payload_retention: Some(Retention::Slots(0)),
         ..set_share("0")
     };
     let mut store = create_follower(options, create_update("0")).0;
@@ -493,29 +495,94 @@ fn payloads_whose_blocks_have_expired_are_not_offered_for_deletion() {
     assert!(build_report(&store).unretained_segments[0] >= OLD_SEGMENTS.end);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// F834: release 0.6.0 stored no owner of the seed without stake, so each copy becomes its first one.
-    #[test]
-    fn stakers_that_copy_a_seed_without_an_owner_all_keep_it() {
-        let original = create_follower(Default::default(), create_update("0.5")).1;
-        for byte in [1, 2] {
-            let staker = Some(Staker::new(PeerId(Root::repeat_byte(byte)), &[byte.into()]));
+/// F834: release 0.6.0 stored no owner of the seed without stake.
+#[test]
+fn stakers_that_copy_a_seed_without_an_owner_draw_different_ones() {
+    let original = create_follower(Default::default(), create_update("0.5")).1;
+    let seeds = [1, 2].map(|byte| {
+        let disk = Arc::new(original.copy_synced());
+        let get_seed = |indices: &[u32]| {
+            let staker = Some(Staker::new(PeerId(Root::repeat_byte(byte)), indices));
             let update = ShareUpdate { staker, ..create_update("0.5") };
-            let disk = Arc::new(original.copy_synced());
             let store = restart_and_prune(&disk, Default::default(), update);
-            assert_eq!(build_report(&store).record.seed, SEED);
-        }
-    }
+            check_stored(&store, is_in_share("0.5"), is_in_share("0.5"));
+            build_report(&store).record.seed
+        };
+        assert_eq!(get_seed(&[]), SEED);
+        let seed = get_seed(&[byte.into()]);
+        assert_eq!(get_seed(&[byte.into()]), seed);
+        seed
+    });
+    assert!(seeds[0] != seeds[1] && !seeds.contains(&SEED), "{seeds:?}");
+}
 
-    /// K110: no node has promised or announced a segment.
-    #[test]
-    fn numeric_block_retention_deletes_blocks_without_a_promise() {
-        let options =
-            RetentionOptions { block_retention: Some(Retention::Slots(0)), ..set_share("0") };
-        let mut store = create_follower(options, create_update("0")).0;
+/// Returns whether two thirds of the slots of `segment` promise a share.
+fn is_promised(segment: Segment) -> bool {
+    let blocks = CHAIN.blocks.iter().filter(|it| get_segment(it.header.slot) == segment);
+    is_segment_promised(blocks.map(|it| it.block.message.body.graffiti))
+}
+
+fn set_retentions(retention: Retention) -> RetentionOptions {
+    let retention = Some(retention);
+    RetentionOptions { block_retention: retention, payload_retention: retention, ..set_share("0") }
+}
+
+/// K110.
+#[test]
+fn lowered_options_free_only_promised_segments_before_their_first_write() {
+    assert_eq!([0, 2, 32, 63].map(is_promised), [true, false, true, false]);
+    let (root, update) = (CHAIN.builder.get_config().genesis_block_root, create_update("0"));
+    let with_full_share =
+        |retention| RetentionOptions { share: set_share("1").share, ..set_retentions(retention) };
+    let lowered = set_retentions(Retention::Slots(8192));
+    for (previous, options, has_promised_blocks) in [
+        (set_retentions(Retention::All), lowered, false),
+        (with_full_share(Retention::Slots(8192)), lowered, false),
+        (with_full_share(Retention::Auto), set_share("0"), true),
+    ] {
+        let full_disk =
+            super::migration::LimitedDisk::without_writes(&create_follower(previous, update).1);
+        options.apply(Arc::new(full_disk.clone()), root, SEED).unwrap_err();
+        assert!(full_disk.disk.open_existing_file("payloads-0000000000.data").unwrap().is_none());
+        let mut store = start_node(&full_disk.disk, options);
+        store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
         store.prune(&[], &[]).unwrap();
-        check_stored(&store, |_| false, |_| true);
+        check_stored(&store, |it| has_promised_blocks || !is_promised(it), |it| !is_promised(it));
     }
+}
+
+/// K110.
+#[test]
+fn numbers_delete_nothing_without_a_promise_unless_they_are_forced() {
+    for first_archived_slot in [None, Some(0)] {
+        let update = ShareUpdate { first_archived_slot, ..create_update("0") };
+        let (mut store, disk) = create_follower(set_retentions(Retention::Slots(0)), update);
+        disk.set_space(DiskSpace { total_bytes: 1000, available_bytes: 1 });
+        store.update_share(update).unwrap();
+        store.prune(&[], &[]).unwrap();
+        assert!(build_report(&store).record.is_full);
+        check_stored(&store, |_| true, |_| true);
+        assert_eq!(store.get_reader().get_coverage().get_payload_ranges(), [0..=LAST_SLOT - 1]);
+        let promised_segments = Vec::from_iter(OLD_SEGMENTS.filter(|it| is_promised(*it)));
+        store.prune(&[], &promised_segments).unwrap();
+        let is_kept = |segment| first_archived_slot.is_none() || !is_promised(segment);
+        check_stored(&store, is_kept, is_kept);
+        check_stored(
+            &start_node(&disk, set_retentions(Retention::Forced(8192))),
+            |_| false,
+            |_| false,
+        );
+    }
+}
+
+/// K110.
+#[test]
+fn staker_lowers_its_share_only_by_force() {
+    let staker = Some(Staker::new(PeerId(Root::repeat_byte(1)), &[7]));
+    let disk = create_follower(Default::default(), ShareUpdate { staker, ..create_update("1") }).1;
+    let root = CHAIN.builder.get_config().genesis_block_root;
+    let error = set_share("0.25").apply(disk.clone(), root, SEED).unwrap_err().to_string();
+    assert!(error.contains("`force:0.25` lowers it"), "{error}");
+    check_stored(&start_node(&disk, Default::default()), |_| true, |_| true);
+    check_stored(&start_node(&disk, set_share("force:0.25")), |_| true, is_in_share("0.25"));
 }

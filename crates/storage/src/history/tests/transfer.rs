@@ -79,7 +79,7 @@ fn import_counts_what_an_explicit_retention_will_delete() {
             block_retention: retention,
             payload_retention: retention,
         };
-        options.apply(&*disk, CHAIN.builder.get_config().genesis_block_root, 1).unwrap();
+        options.apply(disk.clone(), CHAIN.builder.get_config().genesis_block_root, 1).unwrap();
         let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
         store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
         store.update_share(super::shares::create_update("0")).unwrap();

@@ -74,18 +74,18 @@ impl Host {
         let mut driver = Box::new(CoreDriver::new(self.index, config, network));
         let mut options = HistoryOptions {
             history_slots: None,
-            payload_retention: scenario.payload_retention.map_or(Retention::All, Retention::Slots),
+            payload_retention: scenario.payload_retention.map_or(Retention::All, Retention::Forced),
         };
         let reading_host = scenario.find_reading_host();
         if let Some(host) = reading_host {
             let (share, retention) = match host == self.index {
-                true => (Share::NONE, Retention::Slots(0)),
+                true => (Share::NONE, Retention::Forced(0)),
                 false => (Share::ALL, Retention::All),
             };
             let (share, payload_retention) = (Some(ShareOption::Fixed(share)), Some(retention));
             options.payload_retention =
                 RetentionOptions { share, payload_retention, block_retention: None }.apply(
-                    &*self.disks.history,
+                    self.disks.history.clone(),
                     fixture.config.genesis_block_root,
                     self.index as u64,
                 )?;

@@ -82,7 +82,7 @@ pub fn migrate_chunks(
     if result.is_err() && needs_migration(&*disk, metadata.read_anchor(&*disk)?.as_ref())? {
         tracing::error!(
             "cannot migrate the history, and nothing is lost; on a full disk, free 600 bytes for each \
-             stored slot and 20 MB, or delete payloads with a lower --payload-retention"
+             stored slot and 20 MB, or delete payloads with --payload-retention force:SLOTS"
         );
         let mut new_names = disk.list_files()?.into_iter().filter(|name| !old_names.contains(name));
         new_names.try_for_each(|name| disk.remove_file(&name))?;
