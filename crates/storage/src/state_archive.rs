@@ -82,6 +82,12 @@ impl StateArchive {
         let slot = self.get_first_missing_slot();
         let index = slot / ARCHIVED_STATE_INTERVAL_SLOTS;
         let state = match index.checked_sub(1) {
+            // The caller repeats this while backfill runs, so it must fail before it loads a state.
+            Some(_)
+                if !self.history.has_blocks(slot + 1 - ARCHIVED_STATE_INTERVAL_SLOTS..slot + 1) =>
+            {
+                return Err(HistoryError::NotYetVerified);
+            }
             Some(start_index) => self.rebuild_state(slot, start_index, finalized, recent)?,
             None => load_genesis()?,
         };

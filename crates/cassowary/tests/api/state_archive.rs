@@ -137,6 +137,23 @@ async fn damaged_or_foreign_file_is_never_served_and_is_recomputed() {
 }
 
 #[tokio::test]
+async fn archive_reads_no_state_while_its_next_blocks_are_missing() {
+    let builder = create_chain_builder(1000);
+    let holder = Archived::create(builder.clone(), 1..700).await;
+    let anchor = holder.node.chain.get_finalized_anchor();
+    let mut joiner = TestNode::start(builder.get_config(), anchor, true).await;
+    let disk = Arc::<MemoryDisk>::default();
+    let archive = joiner.open_state_archive(disk.clone()).await;
+    holder.extend_archive(&archive);
+    let call_count = disk.get_call_count();
+    holder.extend_archive(&archive);
+    assert_eq!((archive.get_first_missing_slot(), disk.get_call_count()), (256, call_count));
+    (0..2).for_each(|index| joiner.backfill_chunk(&holder.node, index));
+    holder.extend_archive(&archive);
+    assert_eq!(archive.get_first_missing_slot(), 512);
+}
+
+#[tokio::test]
 async fn node_without_an_archive_gives_410_for_the_root_of_an_old_state() {
     let Archived { node, states } = Archived::create(create_chain_builder(200), 1..200).await;
     let get_path = |root: Root, route| format!("/eth/v1/beacon/states/{root}/{route}");
