@@ -11,8 +11,7 @@ use cassowary_storage::HistoryError;
 use cassowary_types::constants::SLOTS_PER_PERIOD;
 use cassowary_types::hash::hash_pair;
 use cassowary_types::{
-    BeaconBlockHeader, Encode, FORK_VERSION, LightClientUpdate, Period, Root, SyncData, get_period,
-    read_system_time,
+    Encode, FORK_VERSION, LightClientUpdate, Period, Root, get_period, read_system_time,
 };
 
 use super::{RequestAccount, SharedServer};
@@ -156,46 +155,25 @@ fn find_final_update(
     }
 }
 
-/// Reads a finalized block's header from history. An absent one has not been backfilled yet.
-fn read_finalized_header(server: &Server, root: Root) -> Result<BeaconBlockHeader, HistoryError> {
-    let read_header =
-        |slot| server.history.get_header(slot).inspect_err(|_| server.request_slot(slot));
-    match server.history.find_block_slot(root).and_then(read_header) {
-        Ok(header) => Ok(header),
-        Err(error @ HistoryError::Storage(_)) => Err(error),
-        Err(_) => Err(HistoryError::NotYetVerified),
-    }
-}
-
+/// The finality of the result never falls: see `ChainSnapshot::has_settled_update`.
 fn find_best_update(
     server: &Server,
     snapshot: &ChainSnapshot,
     period: Period,
 ) -> Result<Option<Arc<LightClientUpdate>>, HistoryError> {
-    if let Some(entry) = snapshot.get_period_update(period) {
-        let mut update = Arc::clone(&entry.update);
-        if let Some(root) = entry.missing_finalized_root {
-            Arc::make_mut(&mut update).finalized_header.beacon =
-                read_finalized_header(server, root)?;
-        }
-        return Ok(Some(update));
+    if let Some(update) = snapshot.get_period_update(period) {
+        return Ok(Some(update.clone()));
     }
-    let state = &snapshot.head_state;
-    let summaries = state.get_historical_summaries();
-    let sync_data = match summaries.get(period as usize) {
-        Some(summary) => &summary.best_sync_data,
-        None if period == summaries.len() as Period => state.get_best_sync_data(),
-        None => &SyncData::default(),
-    };
-    if sync_data.signature_slot == 0 {
+    let Some(sync_data) = snapshot.get_finalized_sync_data(period) else {
         let is_absent = period < get_period(snapshot.get_first_unfinalized_slot());
         return if is_absent { Ok(None) } else { Err(HistoryError::NotYetVerified) };
-    }
+    };
     // History can trail the chain, and then holds an update that is no longer the best.
-    match server.history.get_update(period)? {
-        Some(update) if update.signature_slot == sync_data.signature_slot => {
-            Ok(Some(update.into()))
-        }
-        _ => Err(HistoryError::NotYetVerified),
+    let mut update = (server.history.get_update(period)?)
+        .filter(|update| update.signature_slot == sync_data.signature_slot)
+        .ok_or(HistoryError::NotYetVerified)?;
+    if !snapshot.has_settled_update(period) {
+        (update.finalized_header, update.finality_branch) = Default::default();
     }
+    Ok(Some(update.into()))
 }

@@ -5,44 +5,7 @@ use cassowary_light_client::Follower;
 use cassowary_state::{BlockOptions, ChainBuilder, GenesisOptions};
 use cassowary_types::{Encode, Root, SignatureScheme, Slot, TreeHash, read_system_time};
 
-use crate::fixture::{TestNode, create_chain_builder};
-
-/// A node that serves Altair's best update of its head's chain cannot keep its finality from falling.
-#[tokio::test]
-async fn best_update_of_a_block_is_final_in_one_run_and_orphaned_in_another() {
-    let create_options =
-        |sync_participation| BlockOptions { sync_participation, ..Default::default() };
-    let mut runs = Vec::new();
-    for is_orphaned in [false, true] {
-        let mut builder = create_chain_builder(300);
-        let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
-        let read_update =
-            async |node: &TestNode| node.client.get_updates(0, 1).await.unwrap().remove(0);
-        for slot in 1..=163 {
-            node.add_block(&mut builder, &create_options(if slot == 135 { 0.9 } else { 0.7 }));
-        }
-        let other_branch = builder.clone();
-        // The root commits to every input so far.
-        let root = node.add_block(&mut builder, &create_options(1.0)).root;
-        let first_update = read_update(&node).await;
-        if is_orphaned {
-            builder = other_branch;
-        }
-        for slot in 165..300 {
-            node.add_block(&mut builder, &BlockOptions { slot: Some(slot), ..create_options(0.7) });
-        }
-        node.archive();
-        assert!(node.chain.get_finalized().epoch > 6);
-        runs.push((root, first_update, read_update(&node).await));
-    }
-    let [(root, first_update, kept_update), (other_root, other_update, lower_update)] = &runs[..]
-    else {
-        unreachable!()
-    };
-    assert!(root == other_root && first_update == other_update);
-    assert!(kept_update == first_update);
-    assert!(lower_update.finalized_header.beacon.slot < first_update.finalized_header.beacon.slot);
-}
+use crate::fixture::TestNode;
 
 /// Returns a node of the network that has these keys and the genesis time `genesis_time`. Its blocks
 /// after slot 100 have `graffiti`.

@@ -1,8 +1,12 @@
 use cassowary_api::BlockId;
 use cassowary_api::client::{ClientError, Event};
 use cassowary_api::schema::EventTopic;
+use cassowary_light_client::Follower;
 use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
-use cassowary_types::{Decode, Encode, LightClientUpdate, PayloadStatus, Root};
+use cassowary_types::constants::SLOTS_PER_PERIOD;
+use cassowary_types::{
+    Decode, Encode, LightClientUpdate, PayloadStatus, Root, TreeHash, get_period,
+};
 use serde_json::json;
 
 use crate::fixture::{TestNode, create_chain_builder};
@@ -56,36 +60,78 @@ async fn latest_updates_are_not_yet_verified_just_after_a_join() {
     }
 }
 
+/// K60. The block with the most signers is final in one run, and orphaned in the other.
 #[tokio::test]
-async fn joiner_completes_the_best_update_with_a_header_from_before_its_checkpoint() {
-    let mut builder = create_chain_builder(300);
-    let mut holder = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
-    let mut blocks = Vec::new();
-    for slot in 1..=240 {
-        let sync_participation = if slot == 165 { 1.0 } else { 0.8 };
-        let built = builder.build_block(&BlockOptions { sync_participation, ..Default::default() });
-        blocks.push(built.unwrap());
-    }
-    let import_blocks = |node: &mut TestNode, blocks: &[BuiltBlock]| {
-        for built in blocks {
-            node.import_block(&built.block);
-            node.chain.import_payload(&built.envelope).unwrap();
+async fn finality_of_a_period_update_never_falls() {
+    // Below two thirds of the signers, no update of an unfinished period names finality.
+    for (scale, is_orphaned, expected_slots) in [
+        (1.0, false, [164, 96]),
+        (1.0, true, [135, 64]),
+        (0.6, false, [164, 0]),
+        (0.6, true, [135, 0]),
+    ] {
+        let mut builder = create_chain_builder(300);
+        let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+        let (mut updates, mut other_branch) = (Vec::new(), None);
+        for slot in 1..300 {
+            let share = [(135, 0.9), (164, 1.0)].into_iter().find(|it| it.0 == slot);
+            let sync_participation = scale * share.map_or(0.75, |it| it.1);
+            if is_orphaned && slot == 164 {
+                other_branch = Some(builder.clone());
+            } else if let Some(branch) = other_branch.take() {
+                builder = branch;
+            }
+            let options =
+                BlockOptions { slot: Some(slot), sync_participation, ..Default::default() };
+            node.add_block(&mut builder, &options);
+            node.archive();
+            if slot > 1 {
+                updates.extend(node.client.get_updates(0, 1).await.unwrap());
+            }
         }
-    };
-    import_blocks(&mut holder, &blocks);
-    holder.archive();
-    let anchor = holder.chain.get_finalized_anchor();
-    assert_eq!(anchor.block.message.slot, 160);
-    let mut joiner = TestNode::start(builder.get_config(), anchor, true).await;
-    joiner.chain.import_payload(&blocks[159].envelope).unwrap();
-    import_blocks(&mut joiner, &blocks[160..]);
+        updates.dedup();
+        let list_slots =
+            |it: &LightClientUpdate| [it.signature_slot, it.finalized_header.beacon.slot];
+        let slots = Vec::from_iter(updates.iter().map(list_slots));
+        assert!(slots.is_sorted_by_key(|it| it[1]), "{slots:?}");
+        assert_eq!(slots.last(), Some(&expected_slots), "{slots:?}");
+        let root = node.config.genesis_block_root;
+        let bootstrap = node.client.get_bootstrap(root).await.unwrap();
+        let mut follower = Follower::new(node.config.clone(), root, bootstrap).unwrap();
+        for update in updates {
+            let result = follower.process_update(update, 300);
+            assert!(result.as_ref().err().is_none_or(|error| !error.is_forgery()), "{result:?}");
+        }
+    }
+}
 
-    let path = "/eth/v1/beacon/light_client/updates?start_period=0&count=1";
-    assert_not_yet_verified(&joiner, path).await;
-    joiner.backfill_chunk(&holder, 0);
-    let updates = joiner.client.get_updates(0, 1).await.unwrap();
-    assert_eq!((updates[0].signature_slot, updates[0].finalized_header.beacon.slot), (165, 96));
-    assert_eq!(updates, holder.client.get_updates(0, 1).await.unwrap());
+#[tokio::test]
+async fn light_client_crosses_a_period_boundary_as_the_chain_does() {
+    let mut builder = create_chain_builder(SLOTS_PER_PERIOD + 200);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let root = node.config.genesis_block_root;
+    let bootstrap = node.client.get_bootstrap(root).await.unwrap();
+    let mut follower = Follower::new(node.config.clone(), root, bootstrap).unwrap();
+    node.extend_chain(&mut builder, (8..SLOTS_PER_PERIOD - 64).step_by(8));
+    for slot in (SLOTS_PER_PERIOD - 64..=SLOTS_PER_PERIOD + 200).step_by(8) {
+        let options = BlockOptions { slot: Some(slot), ..Default::default() };
+        let parent_root = node.add_block(&mut builder, &options).header.parent_root;
+        node.archive();
+        let mut results = Vec::new();
+        if let Some(period) = follower.get_next_required_period(get_period(slot)) {
+            let updates = node.client.get_updates(period, 1).await.unwrap_or_default();
+            results.extend(updates.into_iter().map(|it| follower.process_update(it, slot)));
+        }
+        let update = node.client.get_finality_update().await.unwrap();
+        let finalized_header = update.finalized_header.beacon;
+        results.push(follower.process_finality_update(update, slot));
+        let update = node.client.get_optimistic_update().await.unwrap();
+        results.push(follower.process_optimistic_update(update, slot));
+        assert!(!results.iter().any(|it| it.as_ref().is_err_and(|error| error.is_forgery())));
+        assert_eq!(follower.get_finalized_header(), finalized_header, "slot {slot}");
+        assert_eq!(follower.get_optimistic_header().tree_hash_root(), parent_root, "slot {slot}");
+    }
+    assert_eq!(get_period(follower.get_finalized_header().slot), 1);
 }
 
 #[tokio::test]

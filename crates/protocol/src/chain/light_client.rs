@@ -14,14 +14,13 @@ use cassowary_types::{
     TreeHash, get_period, get_start_slot,
 };
 
-use super::snapshot::PeriodUpdate;
 use super::states::Origin;
 use super::{Chain, ChainEvent, ChainSnapshot};
 
 struct FinalityProof {
     update: LightClientFinalityUpdate,
-    /// As in `PeriodUpdate`.
-    missing_finalized_root: Option<Root>,
+    /// Whether the finalized block precedes the node's checkpoint. The update's `finalized_header` is then empty.
+    lacks_finalized_header: bool,
     /// Of the attested state.
     field_roots: FieldRoots,
 }
@@ -47,6 +46,20 @@ impl ChainSnapshot {
     /// Returns the first slot that can still gain or lose a block.
     pub fn get_first_unfinalized_slot(&self) -> Slot {
         get_start_slot(self.finalized.checkpoint.epoch) + 1
+    }
+
+    /// Returns the finalized state's best sync data of `period`, unless it has no candidate.
+    pub fn get_finalized_sync_data(&self, period: Period) -> Option<&SyncData> {
+        get_sync_data(&self.finalized.state, period)
+    }
+
+    /// Returns whether the finalized state's best update of `period` is served with its finality: no later block can
+    /// replace it, or two thirds of the committee have signed it. Only one with at least that finality then replaces it,
+    /// whereas a reorganization can replace the head's by one with less.
+    pub fn has_settled_update(&self, period: Period) -> bool {
+        period < get_period(self.get_first_unfinalized_slot())
+            || (self.get_finalized_sync_data(period))
+                .is_some_and(|data| has_supermajority(&data.sync_aggregate))
     }
 
     /// Returns the first slot up to which the head's chain is neither finalized nor signed by two
@@ -93,17 +106,20 @@ impl Chain {
         let (head_state, finalized_state) = (&snapshot.head_state, &snapshot.finalized.state);
         let mut period_updates = Vec::new();
         for period in get_period(finalized_state.get_slot())..=get_period(head_state.get_slot()) {
-            let data = get_sync_data(head_state, period);
-            let Some(data) = data.filter(|_| data != get_sync_data(finalized_state, period)) else {
+            let data = get_sync_data(head_state, period).filter(|data| {
+                !snapshot.has_settled_update(period)
+                    && Some(*data) != snapshot.get_finalized_sync_data(period)
+            });
+            let Some(data) = data else {
                 continue;
             };
             // The signature covers the attested root, so equal aggregates imply equal updates.
             let update = match snapshot.get_period_update(period) {
-                Some(entry)
-                    if (entry.update.signature_slot, &entry.update.sync_aggregate)
+                Some(update)
+                    if (update.signature_slot, &update.sync_aggregate)
                         == (data.signature_slot, &data.sync_aggregate) =>
                 {
-                    Some(entry.clone())
+                    Some(update.clone())
                 }
                 _ => self.build_period_update(data, [head_state, finalized_state])?,
             };
@@ -134,7 +150,7 @@ impl Chain {
         snapshot.optimistic_update = Some(optimistic_update.clone());
         events.push(ChainEvent::OptimisticUpdate(optimistic_update));
 
-        let Some(FinalityProof { update, missing_finalized_root: None, .. }) =
+        let Some(FinalityProof { update, lacks_finalized_header: false, .. }) =
             self.build_finality_update(attested.root, aggregate, signature_slot)?
         else {
             return Ok(());
@@ -167,11 +183,11 @@ impl Chain {
         let Some(attested) = self.tree.get(attested_root) else { return Ok(None) };
         let context = attested.get_context();
         let finalized_root = context.finalized.root;
-        let (finalized_header, missing_finalized_root) = match &context.finalized_header {
+        let (finalized_header, lacks_finalized_header) = match &context.finalized_header {
             // Altair represents the genesis block by an empty header.
             _ if finalized_root == self.config.genesis_block_root => Default::default(),
-            Some(header) => (**header, None),
-            None => (BeaconBlockHeader::default(), Some(finalized_root)),
+            Some(header) => (**header, false),
+            None => (BeaconBlockHeader::default(), true),
         };
         let field_roots = self.store.read_required_record(attested_root)?.field_roots;
         let mut finality_branch = compute_field_branch(&field_roots, FINALIZED_CHECKPOINT_FIELD);
@@ -183,17 +199,17 @@ impl Chain {
             sync_aggregate: sync_aggregate.clone(),
             signature_slot,
         };
-        Ok(Some(FinalityProof { update, missing_finalized_root, field_roots }))
+        Ok(Some(FinalityProof { update, lacks_finalized_header, field_roots }))
     }
 
-    /// Takes the next committee from one of `known_states` if it is of the same period.
+    /// Builds an update without finality. It takes the next committee from one of `known_states` if it is of the same period.
     fn build_period_update(
         &mut self,
         data: &SyncData,
         known_states: [&Arc<BeaconState>; 2],
-    ) -> Result<Option<PeriodUpdate>, StorageError> {
+    ) -> Result<Option<Arc<LightClientUpdate>>, StorageError> {
         let attested_root = data.attested_block_root;
-        let Some(FinalityProof { update, missing_finalized_root, field_roots }) =
+        let Some(FinalityProof { update, field_roots, .. }) =
             self.build_finality_update(attested_root, &data.sync_aggregate, data.signature_slot)?
         else {
             return Ok(None);
@@ -208,11 +224,11 @@ impl Chain {
             attested_header: update.attested_header,
             next_sync_committee: state.get_next_sync_committee().clone(),
             next_sync_committee_branch: FixedVector::new(committee_branch).unwrap_or_default(),
-            finalized_header: update.finalized_header,
-            finality_branch: update.finality_branch,
+            finalized_header: Default::default(),
+            finality_branch: Default::default(),
             sync_aggregate: update.sync_aggregate,
             signature_slot: update.signature_slot,
         });
-        Ok(Some(PeriodUpdate { period, update, missing_finalized_root }))
+        Ok(Some(update))
     }
 }

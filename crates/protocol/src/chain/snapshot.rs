@@ -6,17 +6,8 @@ use cassowary_state::{Anchor, BeaconState};
 use cassowary_storage::ChainStore;
 use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Head, LightClientFinalityUpdate, LightClientOptimisticUpdate,
-    LightClientUpdate, Period, Root, Slot,
+    LightClientUpdate, Period, Root, Slot, get_period,
 };
-
-#[derive(Clone, Debug)]
-pub struct PeriodUpdate {
-    pub period: Period,
-    pub update: Arc<LightClientUpdate>,
-    /// The root of the update's `finalized_header`, if that block precedes the node's checkpoint.
-    /// The header is then empty, and must be read from history.
-    pub missing_finalized_root: Option<Root>,
-}
 
 /// The result of one `Chain::update_head`. Everything in it that must be durable is.
 #[derive(Clone, Debug)]
@@ -32,9 +23,9 @@ pub struct ChainSnapshot {
     pub finalized: Anchor,
     pub finality_update: Option<Arc<LightClientFinalityUpdate>>,
     pub optimistic_update: Option<Arc<LightClientOptimisticUpdate>>,
-    /// The best update of each period in which the head state has a better one than the finalized
-    /// state, in ascending order. The history store has the others.
-    pub period_updates: Vec<PeriodUpdate>,
+    /// The head state's best update, without its finality, of each period in which the finalized state has another
+    /// and `has_settled_update` is false. They are in ascending order. The history store has the others.
+    pub period_updates: Vec<Arc<LightClientUpdate>>,
     pub(super) store: ChainStore,
 }
 
@@ -54,7 +45,7 @@ impl ChainSnapshot {
         self.store.find_ancestor_root(self.head_state.get_block_root(oldest_slot)?, slot)
     }
 
-    pub fn get_period_update(&self, period: Period) -> Option<&PeriodUpdate> {
-        self.period_updates.iter().find(|entry| entry.period == period)
+    pub fn get_period_update(&self, period: Period) -> Option<&Arc<LightClientUpdate>> {
+        self.period_updates.iter().find(|update| get_period(update.signature_slot) == period)
     }
 }
