@@ -14,8 +14,7 @@ use cassowary_types::{NetworkConfig, PayloadStatus, Schedule, Slot};
 
 pub const KEY_SEED: u64 = 7;
 pub const VALIDATOR_COUNT: usize = 256;
-pub const KEEP_ALL: HistoryOptions =
-    HistoryOptions { history_slots: None, payload_retention: Retention::All };
+pub const KEEP_ALL: HistoryOptions = HistoryOptions { payload_retention: Retention::All };
 
 /// A finished period with blocks at both ends, and the start of the next, which is of the latest chain version.
 pub static FIXTURE: LazyLock<Fixture> =

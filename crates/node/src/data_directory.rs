@@ -18,7 +18,7 @@ use crate::{Environment, NodeError, NodeOptions};
 pub(crate) struct CheckedDataDirectory {
     chain_disk: Arc<dyn Disk>,
     history_disk: Arc<dyn Disk>,
-    history_options: HistoryOptions,
+    history_slots: Option<u64>,
     needs_migration: bool,
 }
 
@@ -39,11 +39,11 @@ impl CheckedDataDirectory {
             let stored = Checkpoint { root, ..checkpoint };
             return Err(ProtocolError::ConflictingCheckpoints(stored, checkpoint).into());
         }
-        let history_options = HistoryOptions::default();
         #[cfg(feature = "testing")]
-        let history_options =
-            HistoryOptions { history_slots: environment.history_slots, ..history_options };
-        Ok(Self { chain_disk, history_disk, history_options, needs_migration })
+        let history_slots = environment.history_slots;
+        #[cfg(not(feature = "testing"))]
+        let history_slots = None;
+        Ok(Self { chain_disk, history_disk, history_slots, needs_migration })
     }
 
     /// Opens the chain store only if nothing else can confirm the schedule. No release whose files need a migration has
@@ -80,11 +80,13 @@ impl CheckedDataDirectory {
     }
 
     fn open_stores(self, options: &NodeOptions) -> Result<HistoryStores, StorageError> {
-        let Self { chain_disk, history_disk, history_options, .. } = self;
+        let Self { chain_disk, history_disk, history_slots, .. } = self;
         let genesis_root = options.config.genesis_block_root;
         // On a full disk, the stores need the space that a lower retention frees.
         options.retention.apply(history_disk.clone(), genesis_root, rand::random())?;
-        let mut history = HistoryStore::open(history_disk.clone(), genesis_root, history_options)?;
+        let mut history =
+            HistoryStore::open(history_disk.clone(), genesis_root, HistoryOptions::default())?;
+        history_slots.into_iter().for_each(|slot_count| history.limit_backfill(slot_count));
         let payloads = history.get_payload_store().clone();
         let chain = ChainStore::open_with_payloads(chain_disk, &options.config, payloads)?;
         if let Some(checkpoint) = options.checkpoint {

@@ -84,7 +84,7 @@ pub struct Environment {
     /// The validators neither propose nor vote in these slots.
     #[cfg(feature = "testing")]
     pub paused_slots: Vec<std::ops::Range<cassowary_types::Slot>>,
-    /// See `HistoryOptions::history_slots`.
+    /// See `HistoryStore::limit_backfill`.
     #[cfg(feature = "testing")]
     pub history_slots: Option<u64>,
     /// Makes the node keep signing although another node runs its keys.

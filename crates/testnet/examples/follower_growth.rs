@@ -87,11 +87,8 @@ fn main() -> anyhow::Result<()> {
     let open_disk = |name| OsDisk::open(&directory.path().join(name)).map(Arc::new);
     let history_disk = open_disk(HISTORY_DIRECTORY)?;
     let payload_retention = RetentionOptions::default().apply(history_disk.clone(), root, seed)?;
-    let history = HistoryStore::open(
-        history_disk.clone(),
-        root,
-        HistoryOptions { history_slots: None, payload_retention },
-    )?;
+    let history =
+        HistoryStore::open(history_disk.clone(), root, HistoryOptions { payload_retention })?;
     let chain = ChainStore::open_with_payloads(
         open_disk(CHAIN_DIRECTORY)?,
         &config,

@@ -18,7 +18,7 @@ use crate::DiskFile;
 /// An immutable snapshot of what is verified and durable. Its methods read no disk.
 #[derive(Clone, Debug, Default)]
 pub struct HistoryCoverage {
-    /// See `HistoryOptions::history_slots`.
+    /// See `HistoryStore::limit_backfill`.
     pub(super) history_slots: Option<u64>,
     pub(super) shares: SharePolicy,
     /// Whether less than the reserve was free at the last measurement.

@@ -51,9 +51,6 @@ use crate::StorageError;
 /// What a node backfills and keeps, besides the share that its directory stores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryOptions {
-    /// Slots before the anchor that are backfilled. `None` is all. Only test networks set a limit, so that many
-    /// nodes fit on one machine.
-    pub history_slots: Option<u64>,
     /// Applies only to a directory on which no node has run, such as the generator's. Any other stores its own.
     pub payload_retention: Retention,
 }

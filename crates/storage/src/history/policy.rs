@@ -22,8 +22,7 @@ pub(super) enum ItemKey {
 }
 
 impl HistoryCoverage {
-    /// An item is required if the options cover it, or if this node has had it or needs it to serve
-    /// what it has.
+    /// An item is required if the options cover it, or if this node has had it.
     pub(super) fn is_required(&self, key: ItemKey) -> bool {
         let (anchor_slot, history_slots) = (self.get_anchor_slot(), self.history_slots);
         let first_slot = (history_slots != Some(0))
@@ -44,7 +43,6 @@ impl HistoryCoverage {
             ItemKey::Records(index) => {
                 first_slot.is_some_and(|slot| index >= slot / SLOTS_PER_CHUNK)
                     || self.get_entry(index).is_some_and(|entry| self.has_gap(index, entry))
-                    || self.follows_stored_payload(index)
             }
             // A node cannot build the record of its join's period if the best update precedes the join.
             ItemKey::Period(period) => {
@@ -93,20 +91,6 @@ impl HistoryCoverage {
         entry.has_lost_blocks
             || entry.roots == ItemState::Damaged
             || entry.parts.first().is_some_and(|first| !is_served_from(first.summary.first_slot))
-    }
-
-    /// Returns whether the last block before chunk `index` has a stored payload, which is served only once
-    /// the block's child shows that it is included.
-    fn follows_stored_payload(&self, index: u64) -> bool {
-        let mut earlier_parts =
-            (0..index).rev().map_while(|index| self.iter_parts_of(index).last());
-        let last_part = earlier_parts.find(|part| !part.summary.block_slots.is_empty());
-        last_part.is_some_and(|part| {
-            part.summary
-                .get_last_block_slot()
-                .is_some_and(|slot| self.is_payload_kept(slot) && self.has_payload(slot))
-                && self.find_child_part(part).is_none()
-        })
     }
 
     /// Returns the first slot of the retention. Earlier payloads can be deleted, unless they are in the share or inherited.
@@ -213,8 +197,7 @@ impl HistoryCoverage {
         self.iter_missing_periods().collect()
     }
 
-    /// Returns at most one request for each chunk. Only verified slots are listed, whatever
-    /// `history_slots` is, since sync imports finalized blocks without their payloads.
+    /// Returns at most one request for each chunk. Only verified slots are listed.
     pub fn get_missing_payloads(&self) -> Vec<PayloadRequest> {
         self.iter_missing_payloads().collect()
     }

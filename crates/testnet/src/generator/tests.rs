@@ -37,8 +37,7 @@ fn stores_match_the_ground_truth() {
     }
 
     let disk = Arc::new(OsDisk::open(&data_directory.join("history")).unwrap());
-    let store_options =
-        HistoryOptions { history_slots: None, payload_retention: Retention::Forced(1000) };
+    let store_options = HistoryOptions { payload_retention: Retention::Forced(1000) };
     let store = HistoryStore::open(disk.clone(), config.genesis_block_root, store_options).unwrap();
     let reader = store.get_reader();
     assert!(reader.get_coverage().is_complete());

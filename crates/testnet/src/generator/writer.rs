@@ -92,7 +92,6 @@ impl Writer {
         let (root, state) = (genesis.checkpoint.root, &genesis.state);
         let disk = Arc::new(OsDisk::open(&directory.join(DATA_DIRECTORY).join(HISTORY_DIRECTORY))?);
         let history_options = HistoryOptions {
-            history_slots: None,
             payload_retention: options.payload_retention.map_or(Retention::All, Retention::Forced),
         };
         let genesis_block = GeneratedBlock {

@@ -17,7 +17,7 @@ use cassowary_types::{
 };
 
 const HOLDER_OPTIONS: HistoryOptions =
-    HistoryOptions { history_slots: None, payload_retention: Retention::Forced(8192) };
+    HistoryOptions { payload_retention: Retention::Forced(8192) };
 
 pub const KEY_SEED: u64 = 7;
 /// In the second period, and more than 256 epochs after genesis.

@@ -177,48 +177,26 @@ fn early_estimate_includes_the_payloads_of_missing_chunks() {
 }
 
 #[test]
-fn history_slots_and_payload_retention_limit_the_download() {
+fn payload_retention_limits_the_download() {
     let mut network = Network::new(6);
     network.add_holder();
-    let options =
-        HistoryOptions { history_slots: Some(1000), payload_retention: Retention::Forced(70) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(70) };
     let joiner = network.add_empty_node(options);
     network.get_node(joiner).initialize(get_anchor(LAST_EPOCH));
     network.run_until_complete(joiner);
     let (node, anchor_slot) = (&network.nodes[&joiner], get_start_slot(LAST_EPOCH));
     let coverage = node.reader.get_coverage();
-    assert_eq!(
-        coverage.get_verified_ranges(),
-        [(anchor_slot - 1000) / 256 * 256..=anchor_slot - 1]
-    );
+    assert_eq!(coverage.get_verified_ranges(), [0..=anchor_slot - 1]);
     assert_eq!(coverage.get_payload_ranges(), [anchor_slot - 70..=anchor_slot - 1]);
     assert!(matches!(node.reader.get_payload(anchor_slot - 900), Err(HistoryError::Pruned)));
     node.assert_history_is_real();
 }
 
 #[test]
-fn node_without_history_misses_nothing_and_sends_no_request() {
-    let mut network = Network::new(9);
-    network.add_holder();
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
-    let node = network.add_empty_node(options);
-    network.get_node(node).initialize(get_anchor(LAST_EPOCH - 9));
-    for epoch in [LAST_EPOCH - 3, LAST_EPOCH] {
-        network.get_node(node).finalize(epoch);
-        network.run_until_complete(node);
-        assert!(network.nodes[&node].reader.get_coverage().is_complete());
-        network.run_for(Duration::from_secs(1));
-        network.assert_idle(node);
-        assert_eq!(network.request_count, 0);
-    }
-}
-
-#[test]
 fn retention_beyond_that_of_all_peers_completes_the_blocks_and_reports_no_source() {
     let mut network = Network::new(9);
     network.add_holder();
-    let options = HistoryOptions { payload_retention: Retention::All, ..HistoryOptions::default() };
+    let options = HistoryOptions { payload_retention: Retention::All };
     let joiner = network.add_empty_node(options);
     network.get_node(joiner).initialize(get_anchor(LAST_EPOCH));
     network.run_for(Duration::from_secs(60));
@@ -231,8 +209,7 @@ fn retention_beyond_that_of_all_peers_completes_the_blocks_and_reports_no_source
 #[test]
 fn backfill_completes_beside_a_chain_store_that_is_older_than_the_history() {
     let mut network = Network::new(9);
-    let options =
-        HistoryOptions { payload_retention: Retention::Forced(0), ..HistoryOptions::default() };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     let (old_node, new_node) = (network.add_joiner(1), network.add_joiner(100));
     network.get_node(old_node).finalize(3);
     let chain_disk = network.remove_node(old_node).chain_disk.copy_synced();

@@ -14,11 +14,8 @@ use crate::network::Network;
 
 /// Returns an archive that has finalized epoch 3, stored `unfinalized_blocks`, and rejoined beside a
 /// peer that has pruned their payloads.
-fn rejoin_archive<'a>(
-    history_slots: Option<u64>,
-    unfinalized_blocks: impl Iterator<Item = &'a BuiltBlock>,
-) -> Node {
-    let options = HistoryOptions { history_slots, payload_retention: Retention::All };
+fn rejoin_archive<'a>(unfinalized_blocks: impl Iterator<Item = &'a BuiltBlock>) -> Node {
+    let options = HistoryOptions { payload_retention: Retention::All };
     let mut network = Network::new(12);
     let node = network.add_empty_node(options);
     network.get_node(node).initialize(get_anchor(0));
@@ -55,20 +52,18 @@ fn rejoin_keeps_the_unfinalized_payloads_that_peers_have_pruned() {
     let options = BlockOptions { slot: Some(330), payload_bytes: 7, ..BlockOptions::default() };
     let mut builder = ChainBuilder::new(KEY_SEED, 64).fork_at(get_anchor(9).state.clone());
     let fork = builder.build_block(&options).unwrap();
-    for history_slots in [None, Some(0)] {
-        let node = rejoin_archive(history_slots, iter_unfinalized_blocks(320).chain([&fork]));
-        for (slot, built) in FIXTURE.blocks.range(..320) {
-            let expected = FIXTURE.included_slots.contains(slot).then_some(&*built.envelope);
-            assert!(node.reader.get_payload(*slot).ok().as_ref() == expected, "slot {slot}");
-        }
-        assert_eq!(node.reader.get_coverage().get_payload_ranges()[0], 0..=319);
-        node.assert_history_is_real();
+    let node = rejoin_archive(iter_unfinalized_blocks(320).chain([&fork]));
+    for (slot, built) in FIXTURE.blocks.range(..320) {
+        let expected = FIXTURE.included_slots.contains(slot).then_some(&*built.envelope);
+        assert!(node.reader.get_payload(*slot).ok().as_ref() == expected, "slot {slot}");
     }
+    assert_eq!(node.reader.get_coverage().get_payload_ranges()[0], 0..=319);
+    node.assert_history_is_real();
 }
 
 #[test]
-fn last_kept_payload_of_a_chunk_is_served_without_history_slots() {
-    let node = rejoin_archive(Some(0), iter_unfinalized_blocks(256));
+fn last_kept_payload_of_a_chunk_is_served() {
+    let node = rejoin_archive(iter_unfinalized_blocks(256));
     for slot in [254, 255] {
         let expected = &*FIXTURE.blocks[&slot].envelope;
         assert!(node.reader.get_payload(slot).unwrap() == *expected, "slot {slot}");
@@ -77,7 +72,7 @@ fn last_kept_payload_of_a_chunk_is_served_without_history_slots() {
 
 #[test]
 fn audit_after_a_rejoin_checks_every_item() {
-    let node = rejoin_archive(None, iter_unfinalized_blocks(320));
+    let node = rejoin_archive(iter_unfinalized_blocks(320));
     let report = audit_history(Arc::new(node.history_disk.copy_synced())).unwrap();
     assert_eq!(report.failed_count, 0);
     assert!(report.unchecked_count == 0, "excluded payloads count as unchecked");
@@ -139,23 +134,6 @@ fn verified_slots_stay_verified_when_a_distant_checkpoint_is_adopted() {
 fn distant_checkpoint_waits_for_a_peer_with_its_link() {
     let node = adopt_distant_checkpoint(&mut Network::new(12), true, Duration::from_secs(3600));
     assert!((0..320).all(|slot| node.reader.get_record(slot, None).is_ok()));
-}
-
-#[test]
-fn node_with_a_gap_that_it_does_not_backfill_advertises_only_recent_history() {
-    let mut network = Network::new(12);
-    network.add_holder();
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
-    let node = network.add_empty_node(options);
-    network.get_node(node).initialize(get_anchor(0));
-    network.get_node(node).finalize(3);
-    network.run_until_complete(node);
-    assert_eq!(network.advertisements[&node], AdvertisedHistory::Complete);
-    network.get_node(node).initialize(get_anchor(40));
-    network.run_until_complete(node);
-    assert!(network.nodes[&node].reader.get_coverage().is_verified(100));
-    assert_eq!(network.advertisements[&node], AdvertisedHistory::Recent);
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn add_node_with_options(
     config.schedule = config.schedule.with_first_archived_payload_slot(0);
     let payload_retention = options.apply(disk.clone(), config.genesis_block_root, SEED).unwrap();
     let snapshots = SnapshotStore::open(disk.clone(), config.genesis_block_root).unwrap();
-    let options = HistoryOptions { payload_retention, ..Default::default() };
+    let options = HistoryOptions { payload_retention };
     let peer = network.add_node(Node::open_with_config(
         &config,
         disk,

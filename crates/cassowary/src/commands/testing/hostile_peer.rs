@@ -67,7 +67,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "the network's keys do not derive from --seed {}",
         peer.seed
     );
-    let keep_everything = HistoryOptions { history_slots: None, payload_retention: Retention::All };
+    let keep_everything = HistoryOptions { payload_retention: Retention::All };
     let store = HistoryStore::open(
         peer.open_disk(HISTORY_DIRECTORY)?,
         config.genesis_block_root,

@@ -107,6 +107,13 @@ impl HistoryStore {
         self.anchor.as_ref()
     }
 
+    /// Backfills only the `slot_count` slots before the anchor, and the chunks that the store has begun. No operator can
+    /// set it: it lets the thousands of nodes of a test network fit on its disks.
+    pub fn limit_backfill(&mut self, slot_count: u64) {
+        self.staged.history_slots = Some(slot_count);
+        self.publish();
+    }
+
     /// Tells the store of a trusted `checkpoint` whose state has not arrived. If it is too far ahead
     /// to be compared with the stored anchor, nothing is served until the next anchor arrives.
     pub fn expect_checkpoint(&mut self, checkpoint: Checkpoint) {

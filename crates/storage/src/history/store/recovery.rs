@@ -116,7 +116,7 @@ impl HistoryStore {
         if policy.is_unseeded() {
             policy.payload_retention = options.payload_retention;
         }
-        let mut staged = HistoryCoverage::new(options.history_slots, policy);
+        let mut staged = HistoryCoverage::new(None, policy);
         staged.anchor = anchor.as_ref().map(|anchor| anchor.data.clone());
         let stored_periods = BTreeSet::from_iter(loaded.manifests.keys().copied());
         for (period, manifest) in loaded.manifests {

@@ -1,4 +1,4 @@
-//! Damage after which a node with `history_slots` 0 has to fetch a chunk.
+//! Damage after which a node has to fetch a chunk.
 
 use super::*;
 
@@ -40,14 +40,14 @@ fn damaged_block_costs_no_other_block_or_payload_of_its_chunk() {
         let disk = CHAIN.create_holder(128).1;
         let source = TestSource { chain: &CHAIN, first_slot: 0 };
         let source = DamagedSource { source, damaged_slot };
-        let mut store = CHAIN.open_store(disk.clone(), NO_BACKFILL);
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
         CHAIN.put_payloads(&store, 0..=1450).unwrap();
         assert_eq!(store.archive(CHAIN.get_anchor(1450), &source).unwrap(), 1450);
         for slot in (0..1450).filter(|slot| *slot != damaged_slot) {
             let block = store.get_reader().get_block(slot).ok();
             assert!(block == HOLDER.get_block(slot).ok(), "slot {slot}");
         }
-        let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), NO_BACKFILL);
+        let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), KEEP_ALL);
         store.set_anchor(CHAIN.get_anchor(1450)).unwrap();
         let reader = store.get_reader();
         for request in reader.get_coverage().get_missing_records() {
@@ -65,7 +65,7 @@ fn damaged_block_costs_no_other_block_or_payload_of_its_chunk() {
 fn damaged_block_whose_chunk_no_peer_has_stays_missing_and_releases_the_source() {
     let source = TestSource { chain: &CHAIN, first_slot: 0 };
     let source = DamagedSource { source, damaged_slot: 452 };
-    let mut store = CHAIN.open_store(CHAIN.create_holder(128).1, NO_BACKFILL);
+    let mut store = CHAIN.open_store(CHAIN.create_holder(128).1, KEEP_ALL);
     for slot in [700, 8400, 16_383] {
         assert_eq!(store.archive(CHAIN.get_anchor(slot), &source).unwrap(), slot);
         assert_eq!(store.get_reader().get_coverage().get_missing_records()[0].index, 1);
@@ -75,8 +75,7 @@ fn damaged_block_whose_chunk_no_peer_has_stays_missing_and_releases_the_source()
 #[test]
 fn lost_file_of_the_join_chunk_is_reported_and_replaced_at_any_retention() {
     for payload_retention in [Retention::All, Retention::Forced(0)] {
-        let (disk, options) =
-            (Arc::<MemoryDisk>::default(), HistoryOptions { payload_retention, ..NO_BACKFILL });
+        let (disk, options) = (Arc::<MemoryDisk>::default(), HistoryOptions { payload_retention });
         let mut store = CHAIN.open_store(disk.clone(), options);
         CHAIN.archive(&mut store, 64, 320).unwrap();
         CHAIN.archive(&mut store, 320, 700).unwrap();
@@ -90,7 +89,7 @@ fn lost_file_of_the_join_chunk_is_reported_and_replaced_at_any_retention() {
 #[test]
 fn damaged_chunk_stays_required_across_the_loss_of_a_manifest_copy() {
     let disk = Arc::<MemoryDisk>::default();
-    let options = HistoryOptions { payload_retention: Retention::Forced(0), ..NO_BACKFILL };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 0, 700).unwrap();
     disk.open_file("data-0").unwrap().write_at(50_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 1);

@@ -10,8 +10,7 @@ fn iter_verified_slots(coverage: &HistoryCoverage) -> impl Iterator<Item = Slot>
 
 #[test]
 fn crash_at_any_write_keeps_all_that_was_reported() {
-    let options =
-        HistoryOptions { history_slots: Some(300), payload_retention: Retention::Forced(6) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(6) };
     let peer = CHAIN.create_holder(8180).0.get_reader();
     // A joiner backfills, then archives across a period boundary and prunes payloads.
     let run = |store: &mut HistoryStore| {
@@ -363,14 +362,14 @@ fn damage_to_both_manifest_copies_in_different_periods_loses_nothing() {
 #[test]
 fn manifest_is_compacted_and_a_period_has_no_size_limit() {
     let disk = Arc::<MemoryDisk>::default();
-    let mut store = CHAIN.open_store(disk.clone(), NO_BACKFILL);
+    let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
     // Each of these joins adds a part.
     let slots =
         Vec::from_iter((4..640).step_by(6).filter(|it| CHAIN.is_payload_included(*it).is_some()));
     for slot in &slots {
         CHAIN.archive(&mut store, *slot, *slot).unwrap();
     }
-    let coverage = CHAIN.open_store(disk.clone(), NO_BACKFILL).get_reader().get_coverage();
+    let coverage = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader().get_coverage();
     assert_eq!(coverage.iter_parts(0).count(), slots.len());
     assert!(cassowary_types::Encode::ssz_bytes_len(&*coverage.manifests[0]) > 32 * 1024);
     assert!(read_file(&disk, "manifest-0").len() < 1200 * 1024);

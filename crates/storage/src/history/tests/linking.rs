@@ -150,8 +150,7 @@ fn audit_invalidates_a_chunk_that_a_real_branch_contradicts() {
 
 #[test]
 fn join_chunk_of_another_chain_is_not_served() {
-    let (fork_disk, options) =
-        (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots: Some(0), ..KEEP_ALL });
+    let (fork_disk, options) = (Arc::<MemoryDisk>::default(), KEEP_ALL);
     let mut store = FORK.open_store(fork_disk, options);
     FORK.archive(&mut store, 100, 300).unwrap();
     let reader = store.get_reader();
@@ -219,18 +218,20 @@ fn one_branch_verifies_real_history_again_after_any_anchor_jump() {
             .archive(CHAIN.get_anchor(slots[0]), &TestSource { chain: &CHAIN, first_slot: 0 })
             .unwrap();
         let reported = holder.get_reader().get_coverage();
-        let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
+        let options = KEEP_ALL;
         let mut store = CHAIN.open_store(disk.clone(), options);
         for slot in &slots[1..] {
             store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
             check_default_records(&store.get_reader());
-            if let Some(request) = store.get_reader().get_coverage().get_missing_records().pop() {
-                fetch_chunk(&mut store, &HOLDER, request.index).unwrap();
+            let (missing, index) =
+                (store.get_reader().get_coverage().get_missing_records(), slots[0] / 256);
+            if missing.iter().any(|request| request.index == index) {
+                fetch_chunk(&mut store, &HOLDER, index).unwrap();
                 store.commit().unwrap();
             }
             let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), options).get_reader();
             let coverage = reader.get_coverage();
-            assert!(coverage.get_missing_records().is_empty(), "{slots:?}");
+            assert!(coverage.get_missing_records().iter().all(|it| it.index > index), "{slots:?}");
             assert!(coverage.get_missing_payloads().iter().all(|it| it.slots[0] >= slots[0]));
             for slot in 0..slots[0] {
                 assert!(coverage.is_verified(slot), "slot {slot} of {slots:?}");
@@ -253,27 +254,20 @@ fn verified_slots_stay_readable_without_a_peer_after_any_moves_within_block_root
         &[255, 8400, 16_383],
         &[8100, 8150, 16_300, 16_320, 16_383],
     ] {
-        for history_slots in [None, Some(0)] {
-            let (holder, disk) = CHAIN.create_holder(slots[0]);
-            let expected_range =
-                holder.get_reader().get_coverage().get_verified_ranges()[0].clone();
-            let options = HistoryOptions { history_slots, payload_retention: Retention::All };
-            for slot in &slots[1..] {
-                let mut store = CHAIN.open_store(disk.clone(), options);
-                store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
-                let reopened = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
-                for reader in [store.get_reader(), reopened.get_reader()] {
-                    let ranges = reader.get_coverage().get_verified_ranges().to_vec();
-                    assert_eq!(
-                        ranges,
-                        std::slice::from_ref(&expected_range),
-                        "{slot} of {slots:?}"
-                    );
-                    check_default_records(&reader);
-                }
+        let (holder, disk) = CHAIN.create_holder(slots[0]);
+        let expected_range = holder.get_reader().get_coverage().get_verified_ranges()[0].clone();
+        let options = KEEP_ALL;
+        for slot in &slots[1..] {
+            let mut store = CHAIN.open_store(disk.clone(), options);
+            store.set_anchor(CHAIN.get_anchor(*slot)).unwrap();
+            let reopened = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
+            for reader in [store.get_reader(), reopened.get_reader()] {
+                let ranges = reader.get_coverage().get_verified_ranges().to_vec();
+                assert_eq!(ranges, std::slice::from_ref(&expected_range), "{slot} of {slots:?}");
+                check_default_records(&reader);
             }
-            assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{slots:?}");
         }
+        assert_eq!(audit_history(disk).unwrap().failed_count, 0, "{slots:?}");
     }
 }
 
@@ -311,7 +305,7 @@ fn jump_to_the_end_of_block_roots_keeps_every_verified_slot() {
 
 #[test]
 fn crash_during_an_anchor_jump_keeps_verified_slots_readable() {
-    let options = HistoryOptions { history_slots: None, payload_retention: Retention::Forced(0) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     let (_, intact_disk) = CHAIN.create_holder(8300);
     for write_count in 0.. {
         let disk = Arc::new(intact_disk.copy_synced());

@@ -39,7 +39,7 @@ fn unpack_archive(bytes: &[u8]) -> Arc<MemoryDisk> {
 }
 
 fn open_store(disk: Arc<dyn Disk>) -> Result<HistoryStore, StorageError> {
-    HistoryStore::open(disk, OLD_CHAIN.builder.get_config().genesis_block_root, NO_BACKFILL)
+    HistoryStore::open(disk, OLD_CHAIN.builder.get_config().genesis_block_root, KEEP_ALL)
 }
 
 fn read_files(disk: &MemoryDisk) -> Vec<(String, Vec<u8>)> {
@@ -64,7 +64,7 @@ fn check_answers(disk: Arc<MemoryDisk>) -> HistoryStore {
         reader.get_bootstrap(OLD_CHAIN.get_root_at(slot)).unwrap();
     }
     let missing_chunks = reader.get_coverage().get_missing_records();
-    assert!(missing_chunks.iter().map(|request| request.index).eq([31]), "{missing_chunks:?}");
+    assert!(missing_chunks.iter().map(|request| request.index).eq([0, 31]), "{missing_chunks:?}");
     let is_old = |name: &String| {
         ["chunk-suffix-", "retained-", "lost-", "payload-table-"]
             .iter()
@@ -84,13 +84,14 @@ fn directory_of_release_0_5_3_serves_the_same_after_its_migration() {
     assert_eq!(audit_history(Arc::new(disk.copy_synced())).unwrap().failed_count, 0);
 
     // The payloads of the lost chunk return with it, although its peer has none.
-    let options = HistoryOptions { payload_retention: Retention::Forced(0), ..KEEP_ALL };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     let mut peer = OLD_CHAIN.open_store(Arc::default(), options);
     OLD_CHAIN.archive(&mut peer, 0, ANCHOR_SLOT).unwrap();
     store.set_anchor(OLD_CHAIN.get_anchor(ANCHOR_SLOT)).unwrap();
-    backfill(&mut store, &peer.get_reader()).unwrap();
+    fetch_chunk(&mut store, &peer.get_reader(), 31).unwrap();
+    store.commit().unwrap();
     let coverage = store.get_reader().get_coverage();
-    assert!(coverage.is_complete());
+    assert!(coverage.get_missing_payloads().is_empty());
     assert_eq!(coverage.get_payload_ranges(), [64..=ANCHOR_SLOT - 1]);
 }
 
@@ -120,10 +121,10 @@ fn manifest_holes_of_release_0_4_0_are_no_damage() {
     // A period of which the release knew nothing can also lack both copies.
     for blank_period_count in [0, 3] {
         let disk = create_disk(0, &vec![0; blank_period_count * PERIOD_BYTES as usize]);
-        let reader = chain.open_store(disk.clone(), NO_BACKFILL).get_reader();
+        let reader = chain.open_store(disk.clone(), KEEP_ALL).get_reader();
         assert_eq!(reader.0.invalidated_count.load(Ordering::Relaxed), 0);
         assert_eq!(reader.get_coverage().get_verified_ranges(), [33_024..=33_343]);
-        assert!(reader.get_coverage().is_complete());
+        assert!(reader.get_coverage().get_missing_records().iter().map(|it| it.index).eq(0..129));
         chain.check_verified_ranges(&reader, 23);
         let has_block =
             |it: &&BuiltBlock| reader.get_block(it.header.slot).ok() == Some((*it.block).clone());
@@ -134,7 +135,7 @@ fn manifest_holes_of_release_0_4_0_are_no_damage() {
         assert_eq!(chain.blocks.iter().filter(has_payload).count(), 20);
         assert_eq!(audit_history(disk).unwrap().failed_count, 0);
     }
-    let reader = chain.open_store(create_disk(PERIOD_BYTES / 2, &[1]), NO_BACKFILL).get_reader();
+    let reader = chain.open_store(create_disk(PERIOD_BYTES / 2, &[1]), KEEP_ALL).get_reader();
     assert_eq!(reader.0.invalidated_count.load(Ordering::Relaxed), 1, "the only copy is damaged");
 }
 

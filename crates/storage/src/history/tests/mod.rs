@@ -23,9 +23,7 @@ use cassowary_types::{BlockRecord, PayloadStatus, Root, Slot};
 use super::*;
 use crate::{Disk, MemoryDisk};
 
-const KEEP_ALL: HistoryOptions =
-    HistoryOptions { history_slots: None, payload_retention: Retention::All };
-const NO_BACKFILL: HistoryOptions = HistoryOptions { history_slots: Some(0), ..KEEP_ALL };
+const KEEP_ALL: HistoryOptions = HistoryOptions { payload_retention: Retention::All };
 const LAST_SLOT: Slot = 41_100;
 
 /// Chunks 3 and 4 and period 2 have no block. Period 3 has one block, and so no update. Period 0

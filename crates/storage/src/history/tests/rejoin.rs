@@ -23,21 +23,6 @@ fn check_blocks_and_payloads(reader: &HistoryReader, slots: Range<Slot>, anchor_
 }
 
 #[test]
-fn backfill_ends_at_the_child_of_the_last_kept_payload() {
-    // The child of slot 700 follows two chunks without a block.
-    for (last_slot, expected_chunk_count) in [(600, 3), (700, 6)] {
-        let mut store = CHAIN.open_store(CHAIN.create_holder(64).1, NO_BACKFILL);
-        jump(&mut store, [0, 64, last_slot], LAST_SLOT);
-        store.set_anchor(CHAIN.get_anchor(LAST_SLOT)).unwrap();
-        (0..expected_chunk_count).for_each(|_| backfill(&mut store, &HOLDER).unwrap());
-        let reader = store.get_reader();
-        assert!(reader.get_coverage().is_complete());
-        assert_eq!(reader.get_payload(last_slot).unwrap(), HOLDER.get_payload(last_slot).unwrap());
-        assert_eq!(reader.get_coverage().iter_parts(0).count(), expected_chunk_count);
-    }
-}
-
-#[test]
 fn rejoin_without_peers_keeps_every_finalized_block_since_the_join() {
     // The second node has not finalized the end of its join's chunk, and the third has not archived all.
     for (archived_slot, finalized_slot) in [(576, 576), (224, 224), (128, 576)] {
@@ -54,11 +39,11 @@ fn rejoin_without_peers_keeps_every_finalized_block_since_the_join() {
 #[test]
 fn chunk_keeps_the_parts_of_several_joins_and_joins_them_when_they_touch() {
     let disk = Arc::<MemoryDisk>::default();
-    let mut store = CHAIN.open_store(disk.clone(), NO_BACKFILL);
+    let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
     for (first_slot, slot) in [(32, 64), (128, 160), (224, 320)] {
         CHAIN.archive(&mut store, first_slot, slot).unwrap();
     }
-    let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), NO_BACKFILL).get_reader();
+    let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), KEEP_ALL).get_reader();
     assert_eq!(reader.get_coverage().get_verified_ranges(), [32..=63, 128..=159, 224..=319]);
     [32..64, 128..160, 224..320]
         .into_iter()
@@ -91,13 +76,13 @@ fn link_keeps_every_verified_slot_at_each_write_of_a_distant_jump() {
     let (intact_disk, anchor) = (CHAIN.create_holder(700).1, CHAIN.get_anchor(LAST_SLOT));
     for write_count in 0.. {
         let disk = Arc::new(intact_disk.copy_synced());
-        let mut store = CHAIN.open_store(disk.clone(), NO_BACKFILL);
+        let mut store = CHAIN.open_store(disk.clone(), KEEP_ALL);
         let link = fetch_link(&store, &anchor);
         disk.fail_after(write_count);
         let result = (store.put_link(anchor.get_data(), &link))
             .and_then(|()| store.commit())
             .and_then(|()| store.set_anchor(anchor.clone()));
-        let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), NO_BACKFILL).get_reader();
+        let reader = CHAIN.open_store(Arc::new(disk.copy_synced()), KEEP_ALL).get_reader();
         assert_eq!(reader.get_coverage().get_verified_ranges()[0], 0..=699, "write {write_count}");
         CHAIN.check_verified_ranges(&reader, 97);
         if result.is_ok() {

@@ -1,29 +1,28 @@
-//! What `history_slots` and `payload_retention` keep.
+//! What `payload_retention` keeps, and what a node keeps and fetches after a join.
 
 use super::*;
 
 #[test]
-fn history_slots_deletes_no_payload() {
-    for history_slots in [Some(0), Some(100)] {
-        let options = HistoryOptions { history_slots, payload_retention: Retention::All };
-        // The payloads up to slot 700 are stored before the option applies.
-        let (_, disk) = CHAIN.create_holder(700);
-        let mut store = CHAIN.open_store(disk.clone(), options);
-        CHAIN.archive(&mut store, 700, 8500).unwrap();
-        let reader = CHAIN.open_store(disk, options).get_reader();
-        for slot in 0..8500 {
-            assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
-        }
-        assert_eq!(reader.get_coverage().get_payload_ranges(), [0..=8499]);
+fn test_network_limit_bounds_the_backfill_and_deletes_nothing() {
+    let mut store = CHAIN.create_holder(700).0;
+    store.limit_backfill(300);
+    store.set_anchor(CHAIN.get_anchor(8500)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    let reader = store.get_reader();
+    assert!(reader.get_coverage().is_complete());
+    assert_eq!(reader.get_coverage().get_verified_ranges(), [0..=699, 701..=767, 8192..=8499]);
+    assert!(matches!(reader.get_record(8100, None), Err(HistoryError::Pruned)));
+    for slot in (0..700).chain(8192..8500) {
+        assert_eq!(reader.get_payload(slot).ok(), HOLDER.get_payload(slot).ok(), "slot {slot}");
     }
 }
 
 #[test]
-fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
+fn payloads_that_sync_has_skipped_are_fetched() {
     // The second node's gap is in the chunk of its join.
-    for (join_slot, history_slots) in [(0, Some(0)), (64, Some(0)), (0, Some(100))] {
+    for join_slot in [0, 64] {
         let disk = Arc::<MemoryDisk>::default();
-        let options = HistoryOptions { history_slots, payload_retention: Retention::All };
+        let options = KEEP_ALL;
         let mut store = CHAIN.open_store(disk.clone(), options);
         [join_slot..=149, 220..=700]
             .into_iter()
@@ -44,40 +43,37 @@ fn payloads_that_sync_has_skipped_are_fetched_outside_history_slots() {
 }
 
 #[test]
-fn joiner_with_history_slots_proves_against_each_checkpoint_since_its_join() {
-    for history_slots in [Some(0), Some(300)] {
-        let disk = Arc::<MemoryDisk>::default();
-        let options = HistoryOptions { history_slots, payload_retention: Retention::Forced(0) };
-        let mut store = CHAIN.open_store(disk.clone(), options);
-        store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
-        backfill(&mut store, &HOLDER).unwrap();
-        let mut first_slot = 8320;
-        for slot in [8352, 8480, 8500, 16_320, 16_383, 24_600] {
-            first_slot = CHAIN.archive(&mut store, first_slot, slot).unwrap();
-        }
-        let reader = CHAIN.open_store(disk, options).get_reader();
-        let coverage = reader.get_coverage();
-        let mut record_count = 0;
-        for trusted_slot in [8320, 8352, 8480, 16_320, 16_352] {
-            for slot in [8100, 8310, 8460, 16_310] {
-                if slot < trusted_slot && coverage.is_verified(slot) {
-                    CHAIN.check_record(&reader, slot, trusted_slot);
-                    record_count += 1;
-                }
+fn joiner_proves_against_each_checkpoint_since_its_join() {
+    let disk = Arc::<MemoryDisk>::default();
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
+    let mut store = CHAIN.open_store(disk.clone(), options);
+    store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
+    backfill(&mut store, &HOLDER).unwrap();
+    let mut first_slot = 8320;
+    for slot in [8352, 8480, 8500, 16_320, 16_383, 24_600] {
+        first_slot = CHAIN.archive(&mut store, first_slot, slot).unwrap();
+    }
+    let reader = CHAIN.open_store(disk, options).get_reader();
+    let coverage = reader.get_coverage();
+    let mut record_count = 0;
+    for trusted_slot in [8320, 8352, 8480, 16_320, 16_352] {
+        for slot in [8100, 8310, 8460, 16_310] {
+            if slot < trusted_slot && coverage.is_verified(slot) {
+                CHAIN.check_record(&reader, slot, trusted_slot);
+                record_count += 1;
             }
         }
-        assert!(record_count >= 5);
     }
+    assert!(record_count >= 5);
 }
 
 #[test]
 fn damaged_chunk_roots_invalidate_no_slot() {
     let disk = Arc::<MemoryDisk>::default();
-    let options =
-        HistoryOptions { history_slots: Some(300), payload_retention: Retention::Forced(0) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(disk.clone(), options);
     store.set_anchor(CHAIN.get_anchor(8320)).unwrap();
-    backfill(&mut store, &HOLDER).unwrap();
+    [31, 32].into_iter().for_each(|index| fetch_chunk(&mut store, &HOLDER, index).unwrap());
     CHAIN.archive(&mut store, 8320, 8500).unwrap();
     let coverage = store.get_reader().get_coverage();
     damage_item(&coverage, coverage.get_entry(0).unwrap().roots);
@@ -95,11 +91,9 @@ fn damaged_chunk_roots_invalidate_no_slot() {
 #[test]
 fn higher_retention_fetches_the_payloads_of_a_join_chunk() {
     let disk = Arc::<MemoryDisk>::default();
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
-    let mut store =
-        CHAIN.open_store(disk, HistoryOptions { payload_retention: Retention::All, ..options });
+    let mut store = CHAIN.open_store(disk, KEEP_ALL);
     store.set_anchor(CHAIN.get_anchor(700)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
     for slot in 64..700 {
@@ -112,13 +106,10 @@ fn higher_retention_fetches_the_payloads_of_a_join_chunk() {
 
 #[test]
 fn join_chunk_that_no_peer_has_releases_the_source_and_loses_nothing() {
-    for (history_slots, payload_retention, release_slot) in [
-        (None, Retention::Forced(200), 8400),
-        (None, Retention::All, 24_600),
-        (Some(0), Retention::All, 8210),
-    ] {
-        let (disk, options) =
-            (Arc::<MemoryDisk>::default(), HistoryOptions { history_slots, payload_retention });
+    for (payload_retention, release_slot) in
+        [(Retention::Forced(200), 8400), (Retention::All, 24_600), (Retention::All, 8210)]
+    {
+        let (disk, options) = (Arc::<MemoryDisk>::default(), HistoryOptions { payload_retention });
         let mut store = CHAIN.open_store(disk.clone(), options);
         assert_eq!(CHAIN.archive(&mut store, 8100, 8190).unwrap(), 8190);
         // The last archive finds only the last block of the chunk in its source.
@@ -146,7 +137,7 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
     // The second chain has skipped slots after the join chunk, and the first ends its period.
     for join_slot in [8100, 612] {
         let (disk, mut first_slot) = (Arc::<MemoryDisk>::default(), join_slot);
-        let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
+        let options = KEEP_ALL;
         let mut trusted_slots = Vec::new();
         for slot in [join_slot, join_slot + 28, join_slot + 60, 8210, 8400, 16_300, 16_383, 24_600]
         {
@@ -181,14 +172,14 @@ fn joiner_without_backfill_serves_every_slot_since_its_join() {
 
 #[test]
 fn join_chunk_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
+    let options = KEEP_ALL;
     for rejoin_slot in [None, Some(224), Some(288)] {
         let disk = Arc::<MemoryDisk>::default();
         let mut store = CHAIN.open_store(disk.clone(), options);
         CHAIN.archive(&mut store, 64, 128).unwrap();
         CHAIN.archive(&mut store, rejoin_slot.unwrap_or(64), 320).unwrap();
         if rejoin_slot.is_none() {
-            assert!(store.get_reader().get_coverage().is_complete());
+            assert_eq!(store.get_reader().get_coverage().get_verified_ranges(), [64..=319]);
             assert_eq!(audit_history(disk.clone()).unwrap().unchecked_count, 0);
             let coverage = store.get_reader().get_coverage();
             damage_item(&coverage, get_part(&coverage, 0).blocks);
@@ -208,14 +199,14 @@ fn join_chunk_that_is_damaged_or_ends_at_a_rejoin_is_replaced_by_its_chunk() {
 }
 
 #[test]
-fn damaged_items_outside_history_slots_are_fetched_again() {
+fn damaged_items_are_fetched_again() {
     let (_, disk) = CHAIN.create_holder(8500);
     let coverage = CHAIN.open_store(disk.clone(), KEEP_ALL).get_reader().get_coverage();
     damage_item(&coverage, get_part(&coverage, 1).blocks);
     damage_item(&coverage, coverage.manifests[0].record);
     disk.open_file("payloads-0000000000.data").unwrap().write_at(17_000, b"damaged").unwrap();
     assert_eq!(audit_history(disk.clone()).unwrap().failed_count, 3);
-    let options = HistoryOptions { history_slots: Some(100), payload_retention: Retention::All };
+    let options = KEEP_ALL;
     let mut store = CHAIN.open_store(Arc::new(disk.copy_synced()), options);
     let reader = store.get_reader();
     assert!(!reader.get_coverage().is_complete());
@@ -227,8 +218,8 @@ fn damaged_items_outside_history_slots_are_fetched_again() {
 }
 
 #[test]
-fn lost_manifest_or_payload_file_is_fetched_again_without_backfill() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
+fn lost_manifest_or_payload_file_is_fetched_again() {
+    let options = KEEP_ALL;
     for prefix in ["manifest-", "payloads-"] {
         let disk = Arc::<MemoryDisk>::default();
         CHAIN.archive(&mut CHAIN.open_store(disk.clone(), options), 64, 700).unwrap();
@@ -249,10 +240,9 @@ fn lost_manifest_or_payload_file_is_fetched_again_without_backfill() {
 }
 
 #[test]
-fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
+fn joiner_keeps_the_bootstraps_of_its_first_period() {
     for join_slot in [608, 8128] {
-        let options =
-            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
+        let options = HistoryOptions { payload_retention: Retention::Forced(0) };
         let mut store = CHAIN.open_store(Arc::default(), options);
         let mut first_slot = join_slot;
         for slot in [join_slot, 8160, 8500] {
@@ -268,9 +258,8 @@ fn joiner_without_backfill_keeps_the_bootstraps_of_its_first_period() {
 }
 
 #[test]
-fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
+fn period_record_that_a_rejoin_outdates_is_fetched() {
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(255).1, options);
     store.set_anchor(CHAIN.get_anchor(16_383)).unwrap();
     backfill(&mut store, &HOLDER).unwrap();
@@ -279,8 +268,7 @@ fn period_record_that_a_rejoin_outdates_is_fetched_without_backfill() {
 
 #[test]
 fn join_chunk_keeps_its_records_after_a_distant_rejoin() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(Arc::default(), options);
     for slot in [600, 8400] {
         CHAIN.archive(&mut store, 600, slot).unwrap();
@@ -296,8 +284,7 @@ fn join_chunk_keeps_its_records_after_a_distant_rejoin() {
 fn join_chunk_keeps_its_records_after_one_finalization_of_over_a_period() {
     // In the first sequence, only the source has the block roots of slots 8,161 to 8,191.
     for slots in [[8100, 8160, 24_600], [8100, 8210, 24_600]] {
-        let options =
-            HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
+        let options = HistoryOptions { payload_retention: Retention::Forced(0) };
         let mut store = CHAIN.open_store(Arc::default(), options);
         for slot in slots {
             CHAIN.archive(&mut store, 8100, slot).unwrap();
@@ -308,7 +295,7 @@ fn join_chunk_keeps_its_records_after_one_finalization_of_over_a_period() {
 
 #[test]
 fn stall_of_over_a_period_after_a_join_loses_no_payload() {
-    let options = HistoryOptions { history_slots: Some(0), payload_retention: Retention::All };
+    let options = KEEP_ALL;
     let mut store = CHAIN.open_store(Arc::default(), options);
     assert!(CHAIN.archive(&mut store, 64, 16_383).unwrap() > 700);
     let reader = store.get_reader();
@@ -364,8 +351,7 @@ fn failed_commits_leave_no_payloads_on_disk() {
 
 #[test]
 fn stall_of_over_a_period_after_a_rejoin_keeps_verified_slots() {
-    let options =
-        HistoryOptions { history_slots: Some(0), payload_retention: Retention::Forced(0) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(0) };
     let mut store = CHAIN.open_store(CHAIN.create_holder(320).1, options);
     store.set_anchor(CHAIN.get_anchor(640)).unwrap();
     let reader = store.get_reader();
@@ -380,7 +366,7 @@ fn apply_retention(disk: &Arc<MemoryDisk>, requested: Option<Retention>) -> Hist
     let payload_retention = RetentionOptions { payload_retention: requested, ..Default::default() }
         .apply(disk.clone(), genesis_root, 1)
         .unwrap();
-    HistoryOptions { history_slots: None, payload_retention }
+    HistoryOptions { payload_retention }
 }
 
 #[test]
@@ -397,7 +383,7 @@ fn default_retention_keeps_every_payload_of_a_follower() {
 
 #[test]
 fn default_joiner_completes_beside_peers_without_old_payloads() {
-    let options = HistoryOptions { payload_retention: Retention::Forced(8192), ..KEEP_ALL };
+    let options = HistoryOptions { payload_retention: Retention::Forced(8192) };
     let mut peer = CHAIN.open_store(Arc::default(), options);
     CHAIN.archive(&mut peer, 0, 16_383).unwrap();
     let mut joiner = CHAIN.open_store(Arc::default(), HistoryOptions::default());

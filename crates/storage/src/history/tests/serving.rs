@@ -206,17 +206,15 @@ fn response_for_a_replaced_anchor_is_accepted_or_stale_but_never_invalid() {
 #[test]
 fn retention_limits_backfill_and_frees_payload_files() {
     let disk = Arc::<MemoryDisk>::default();
-    let options =
-        HistoryOptions { history_slots: Some(7500), payload_retention: Retention::Forced(200) };
+    let options = HistoryOptions { payload_retention: Retention::Forced(200) };
     let mut joiner = CHAIN.open_store(disk.clone(), options);
     let reader = joiner.get_reader();
     let payloads = joiner.get_payload_store().clone();
     joiner.set_anchor(CHAIN.get_anchor(8300)).unwrap();
     backfill(&mut joiner, &CHAIN.create_holder(8300).0.get_reader()).unwrap();
     assert!(reader.get_coverage().is_complete());
-    assert_eq!(reader.get_coverage().get_verified_ranges(), [768..=8299]);
+    assert_eq!(reader.get_coverage().get_verified_ranges(), [0..=8299]);
     assert_eq!(reader.get_coverage().get_payload_ranges(), [8100..=8299]);
-    assert!(matches!(reader.get_record(767, None), Err(HistoryError::Pruned)));
     assert!(reader.get_payload(8100).is_ok());
     assert_eq!(payloads.list_segments().unwrap(), [7936, 8192]);
 

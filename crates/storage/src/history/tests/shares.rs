@@ -25,7 +25,7 @@ pub(super) fn create_update(share: &str) -> ShareUpdate {
 fn start_node(disk: &Arc<MemoryDisk>, options: RetentionOptions) -> HistoryStore {
     let payload_retention =
         options.apply(disk.clone(), CHAIN.builder.get_config().genesis_block_root, SEED).unwrap();
-    CHAIN.open_store(disk.clone(), HistoryOptions { history_slots: None, payload_retention })
+    CHAIN.open_store(disk.clone(), HistoryOptions { payload_retention })
 }
 
 /// Returns a node that has followed the whole chain, and has deleted only what its options expire.

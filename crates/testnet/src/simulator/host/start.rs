@@ -73,7 +73,6 @@ impl Host {
         };
         let mut driver = Box::new(CoreDriver::new(self.index, config, network));
         let mut options = HistoryOptions {
-            history_slots: None,
             payload_retention: scenario.payload_retention.map_or(Retention::All, Retention::Forced),
         };
         let reading_host = scenario.find_reading_host();
