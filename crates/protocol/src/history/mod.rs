@@ -173,7 +173,9 @@ impl HistoryService {
 
     /// Starts the background work that has a budget for each epoch.
     fn start_epoch_work(&mut self) {
-        self.scrubber.request_steps();
+        let anchor_header = self.context.reader.get_coverage().get_anchor_header();
+        let epoch_duration = self.context.config.get_slot_duration() * SLOTS_PER_EPOCH as u32;
+        self.scrubber.request_steps(anchor_header.map_or(0, |it| it.slot), epoch_duration);
         self.shares.renew_surplus_searches();
     }
 
