@@ -488,7 +488,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K54](bugs/K54-api-without-authentication.md): The API does not tell clients apart
 - [K55](bugs/K55-bids-are-not-paid.md): bids are not paid, so withholding costs a builder little
 - [K56](bugs/K56-slasher-limits.md): the slasher misses long surround votes, and offenders beyond 4,096
-- [K60](bugs/K60-best-update-names-lower-finality.md): A period's best update can name lower finality after a reorganization
+- [K60](bugs/K60-best-update-names-lower-finality.md): A period's best update can name lower finality after a reorganization (fixed)
 - [K61](bugs/K61-partial-list-of-heads.md): The list of heads could be partial
 - [K62](bugs/K62-permanent-absence-gets-503.md): data that a node will never have gets 503 (breaks no promise)
 - [K63](bugs/K63-retention-beyond-all-peers.md): a retention beyond that of all peers is never complete (breaks no promise)
@@ -602,10 +602,11 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F881](bugs/F881-api-and-pools-disagree-at-an-upgrade.md): The API and the pools disagreed until the first block after an upgrade (fixed)
 - [K113](bugs/K113-rerun-repeats-transfer.md): A rerun paid a transfer twice (fixed)
 - [F872](bugs/F872-orphan-on-the-finalized-block.md): One orphaned block after an idle time halted the execution chain
-- [K110](bugs/K110-explicit-retention-deletes-the-last-copy.md): An explicit payload retention deleted segments that nobody had promised (partly fixed)
+- [K110](bugs/K110-explicit-retention-deletes-the-last-copy.md): An explicit retention deleted segments that nobody had promised (fixed)
+- [K111](bugs/K111-covered-blocks-skip-signatures.md): Forward sync accepted invalid signatures in covered blocks (fixed)
 - [F777](bugs/F777-release-is-guessed-from-errors.md): Peers of release 0.5.3 were told of blocks that a node lacked, and a release was guessed from errors (fixed)
 - [F833](bugs/F833-old-block-rewards-get-503.md): The rewards of a block outside the share got 503 for ever (fixed)
-- [K135](bugs/K135-no-scenario-deletes-at-the-reserve.md): No scenario deleted at the reserve (open: the new scenario has not passed yet)
+- [K135](bugs/K135-no-scenario-deletes-at-the-reserve.md): No scenario deleted at the reserve (fixed)
 - [F708](bugs/F708-status-names-lower-finality.md): The status named lower finality after a restore (fixed)
 - [F743](bugs/F743-fenced-node-expires.md): A fenced node expired beside its network (fixed)
 - [F753](bugs/F753-deleted-marker-directory.md): A node did not see the consent after its marker directory was deleted (fixed)

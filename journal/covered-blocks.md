@@ -1,5 +1,7 @@
 # Forward sync with covered blocks
 
+Release 0.6.0 had this design. The lookahead remains, but now [omits no signature](#verifying-everything-again).
+
 ## Problem
 
 Under BLS, [forward sync](forward-sync.md) imported 220 blocks a second on 4 cores, against a target of 2,000, which leaves 2 ms of CPU time a block. Summing a committee's
@@ -82,3 +84,30 @@ on four cores that do nothing else. A profile of 46 s has 20.8 for signatures, 1
 - Below two thirds of participation nothing is covered. The job then wastes a tenth, and the blocks take the old path.
 - Only one request for finalized blocks is outstanding, and a 0.5.3 peer's response has 1 MiB. Other peers send 256 compressed blocks.
 - One forged signature makes the job repeat the blocks before it once. Up to 32 blocks are then verified in full to name the sender.
+
+## Verifying everything again
+
+The brief rejects all forged data, so [K111](bugs/K111-covered-blocks-skip-signatures.md) removed the cover. The lookahead stays, since it verifies beside the import.
+
+| Option | Verdict |
+| --- | --- |
+| Verify a block only before serving it | The head would still rest on it, and the check needs the committees of a state that is gone |
+| Delete the lookahead, and verify in the import's steps | It saves a transition, but on a busy host a step is too short for a batch. Not measured |
+| Sum the keys in AVX-512 lanes | Every verdict is to come from `blst` |
+| **One sum for two epochs** | Chosen. Each validator's key joins one of 1,024 sums, by its committees in this epoch and the next. Those give all 64 committee keys, and a vote subtracts its absent members |
+| The same for three epochs | A sum then has 30 of a million keys, too few to share an inversion, and the third shuffling is not known yet |
+
+The shared sums halve the additions for punctual votes, by count. Their gain was not measured alone. Committees below 4,096 members do not use them.
+
+`bench sync --signatures bls --history-block-slots all --payload-retention 32`, development builds, three alternating runs each. The node and its two holders shared three reserved cores of a busy host.
+
+| Validators; blocks | | Before | After |
+| --- | --- | --- | --- |
+| 300,000; 8,008 | CPU s | 27.8 to 28.2 | 77.8 to 79.7 |
+| | Blocks a second, in the second half | 749 to 870 | 247 to 280 |
+| | Peak MiB | 135 to 138 | 142 to 151 |
+| 1,000,000; 2,182 | CPU s | 23.1 to 31.0 | 51.3 to 55.4 |
+| | Seconds | 12.3 to 16.8 | 23.5 to 25.2 |
+| | Peak MiB | 275 to 287 | 265 to 283 |
+
+**A block costs 6 ms more with 300,000 validators, and 13 ms more with a million.** A joiner whose checkpoint is 64 epochs old thus needs about 27 more CPU seconds at the production load, which was not run. One with a new checkpoint pays nothing.

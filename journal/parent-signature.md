@@ -18,7 +18,7 @@ the 2,048 epochs whose checkpoints it serves. In `scenarios/links/home-join.toml
 
 ## Why it is safe
 
-The transition verifies the field like any other signature, and forward sync never treats it as [covered](covered-blocks.md). The field of a finalized block is therefore a valid signature of its parent.
+The transition verifies the field like any other signature. The field of a finalized block is therefore a valid signature of its parent.
 History skips a pairing only if a block's signature has exactly those bytes, and the child hashes to a proven root.
 
 | Case | Result |

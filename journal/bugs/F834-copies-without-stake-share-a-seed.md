@@ -9,3 +9,6 @@ An independent model-run test found it (`copies_of_keyless_directory_share_a_see
 **Cost.** A follower that gets another node's whole keys directory changes its seed, and keeps what it has stored.
 
 **Test.** `copy_of_a_directory_without_stake_gets_its_own_seed_with_its_first_stake`.
+
+**Its rest.** Release 0.6.0 stored no owner without stake, so each copy of such a directory became the first one. A used seed without an owner now passes to no node, and the first stake draws a new one. No block has promised anything under it.
+The cost is that of any new seed: a follower of 0.6.0 that gets keys keeps what it has stored, and fetches another share. Test: `stakers_that_copy_a_seed_without_an_owner_draw_different_ones`.

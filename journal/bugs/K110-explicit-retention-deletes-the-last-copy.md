@@ -1,22 +1,25 @@
-# K110: An explicit payload retention deleted segments that nobody had promised (partly fixed)
+# K110: An explicit retention deleted segments that nobody had promised (fixed)
 
 The project's own records named it as a limit. A model's review ranked it as a bug.
 
-**Cause.** A number in `--payload-retention` deleted every older payload outside the share, and the `node.toml` of release 0.5.3 has one. Where the stake kept less than its share, that deleted the last copy.
+**Cause.** A number in `--payload-retention` or `--block-retention` deleted everything older outside the share, and the `node.toml` of release 0.5.3 has one. Where the stake kept less than its share, that deleted the last copy.
 
-**Fix.** From the first archived slot on, such a payload waits until two thirds of its segment's slots promise a share. Announcers are not required, since the operator has asked for the deletion.
-A stale option then loses nothing that the default keeps for want of a promise. [F710](F710-share-complete-after-key-import.md) covers the staker that retires early.
+**The first fix** made payloads wait for the promise of two thirds of their segment's slots. It excepted the start that lowers an option, the disk reserve, blocks, and the slots before the first archived one, as the remedies for a full disk.
 
-**Cost.** A node with a number can grow up to its reserve while over a third of the stake promises nothing, and reads each segment's blocks once.
+**Fix.** No plain value deletes without a promise. The prefix `force:` does, and the directory stores it with its retention, so that offline commands see the same policy.
 
-**What still deletes without a promise,** because waiting would break another promise:
+- The start that lowers an option reads the promises from the stored blocks before its first write, so it still frees a full disk. A segment with only records counts as promised: the node has deleted its blocks after a promise, or has fetched its payloads from others.
+- A staker's own blocks are part of that promise. With all the stake, it would release everything to itself. A directory that has had stake therefore refuses a lower share without the prefix.
+- The warning about a lowered option now needs the prefix and a stored history. A new node used to log it.
 
-| Case | Reason |
+| Option | Verdict |
 | --- | --- |
-| The start that lowers an option, and a number at the reserve | They are the remedy for a full disk, which stops the node |
-| A number, before the first archived slot | No stake ever promises those, so the option would have no effect under chain version 1 |
-| A number in `--block-retention` | It deletes only blocks, and no shipped file has ever set it. Their unpromised payloads stay |
+| A number also needs two announcers, like `auto` | Less code, but a node with a full disk cannot start to ask them |
+| A flag beside the three options | If it is not stored, the next start takes a deleted payload for damage. If it is, it outlives the value that it was meant for |
 
-A damaged payload from before the first archived slot and outside a number is still not fetched again. No share has it, so the node might never report `complete` again, for data that its operator has chosen not to keep.
+**Cost.** Under chain version 1 a number deletes nothing, and the start says so. The start that lowers an option decodes the blocks of every segment that it may delete.
 
-**Test.** `explicit_retention_keeps_unpromised_payloads_until_the_reserve`.
+**What remains.** Blocks that a forced retention, or a number under release 0.6.0, has deleted take their promise along. If that retention is lifted later, a numeric payload retention takes those segments for promised.
+A damaged payload from before the first archived slot and outside a number is not fetched again: no share has it, so the node might never report `complete`.
+
+**Tests.** `numbers_delete_nothing_without_a_promise_unless_they_are_forced`, `lowered_options_free_only_promised_segments_before_their_first_write`, `staker_lowers_its_share_only_by_force`, `explicit_retention_keeps_unpromised_payloads_also_at_the_reserve`.

@@ -17,3 +17,10 @@ Cost: a start reads all stored history once, on one low-priority worker. A commi
 Tests: `damage_that_nobody_reads_is_invalidated_after_a_start_and_after_new_finality` in `cassowary-testnet`, and
 `damage_to_either_payload_table_loses_no_payload` and `damage_to_one_metadata_copy_loses_nothing_and_fails_one_audit` in
 `cassowary-storage`.
+
+## The length of a pass
+
+The scrub read 32 MiB an epoch at any size, so damage in a store of 1 TB stayed listed for up to 133 days. Each epoch now also passes its part of the slots, so that a pass ends within a week.
+That is 1.7 MB a second for such a store. Test: `pass_takes_at_most_a_week_and_a_small_store_gets_no_further_steps`.
+
+The rest is a limit, as in [K16](K16-full-head-with-damaged-payload.md). A page that is damaged just after a read gives the node the same inputs as an intact one. The only safe answer would be to list nothing, and verified history must stay verified.
