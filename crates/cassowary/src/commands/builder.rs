@@ -51,8 +51,8 @@ pub struct Arguments {
     /// been appended to it. An incomplete last payload is left to that run.
     #[arg(long, requires = "payloads")]
     keep_progress: bool,
-    /// No earlier slot has a part of --payloads. A new --state-dir searches the later ones, and refuses an
-    /// input whose first message the key has already published.
+    /// No earlier slot has a part of --payloads that --state-dir does not know. A new directory searches
+    /// the later slots, and refuses an input whose first message the key has already published.
     #[arg(long, value_name = "SLOT", default_value_t = 0, requires = "payloads")]
     first_slot: Slot,
     /// The block root of a finalized checkpoint, from which the finality of --payloads is proven. A

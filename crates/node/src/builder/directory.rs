@@ -80,12 +80,14 @@ impl DirectoryState {
     }
 
     /// Reads or durably creates the nonce, and reads every progress file. `proven_slot` is that of the
-    /// directory's stored root, which precedes any bid that the directory has lost.
+    /// directory's stored root, which precedes any bid that the directory has lost. The operator vouches
+    /// that no slot before `vouched_slot` has an unrecorded payload of the input of `own_path`.
     pub(super) fn load(
         directory: &Path,
         signer: &PayloadSigner,
         own_path: &Path,
         proven_slot: Slot,
+        vouched_slot: Slot,
     ) -> io::Result<Self> {
         let (nonce_path, files) = (get_nonce_path(directory, signer), read_files(directory)?);
         let next_slot = signer.config.get_slot_at(read_system_time()) + 1;
@@ -109,6 +111,11 @@ impl DirectoryState {
         if state.first_slot > next_slot {
             state.first_slot = proven_slot;
         }
+        // Only its own nonce shows what a begun input has lost, also after that nonce's file was removed.
+        let begun_input = files
+            .get(own_path)
+            .filter(|it| !it.is_new() && vouched_slot <= it.get_last_known_slot());
+        state.nonce = begun_input.and_then(|it| it.nonce).unwrap_or(state.nonce);
         let nonce = Some(state.nonce);
         let files = Vec::from_iter(files.iter().filter(|(_, it)| it.nonce == nonce));
         let save_count = files.iter().map(|(_, it)| it.save_count).fold(0, u64::saturating_add);
@@ -117,8 +124,7 @@ impl DirectoryState {
             if progress.save_count.saturating_add(progress.other_save_count) > save_count {
                 return Err(io::Error::other(format!(
                     "{} is newer than another progress file, which was restored from a backup or \
-                     removed; restore the newest files, or remove this nonce if no older file is of \
-                     this input",
+                     removed; restore the newest files, or remove this nonce to publish new inputs",
                     path.display()
                 )));
             }
@@ -150,7 +156,7 @@ mod tests {
     fn load_state(directory: &Path) -> io::Result<DirectoryState> {
         let config = ChainBuilder::new(1, 64).get_config().clone();
         let key = BuilderKey { builder_index: 0, secret_key: derive_builder_secret_key(1, 0) };
-        DirectoryState::load(directory, &PayloadSigner { config, key }, Path::new(""), 5)
+        DirectoryState::load(directory, &PayloadSigner { config, key }, Path::new(""), 5, 0)
     }
 
     fn write_progress(directory: &Path, name_byte: u8, progress: &Progress) {

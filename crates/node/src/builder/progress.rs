@@ -142,6 +142,15 @@ impl Progress {
         Self { genesis_time, stream_id, ..Self::default() }
     }
 
+    /// Returns whether no input with this first item has had a bid.
+    pub(super) fn is_new(&self) -> bool {
+        self.offered_count == 0 && self.completed_inputs.is_empty()
+    }
+
+    pub(super) fn get_last_known_slot(&self) -> Slot {
+        self.bids.keys().copied().fold(self.checked_slot, Slot::max)
+    }
+
     pub(super) fn is_consistent(&self) -> bool {
         let mut records = self.bids.values().flat_map(BTreeMap::values);
         self.finalized_count <= self.offered_count

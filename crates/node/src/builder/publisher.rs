@@ -73,7 +73,8 @@ pub enum PublishError {
     #[error(
         "the chain includes a payload of this state directory in slot {slot}, of which the directory \
          has no record, so it is an older backup or a copy; restore the newest one, or remove \
-         {nonce_path} if no payload from that slot on is of this input"
+         {nonce_path} to publish new inputs; to continue this input after that, pass the current slot \
+         as --first-slot, but only if no payload from slot {slot} on is of it"
     )]
     RestoredDirectory { slot: Slot, nonce_path: PathBuf },
     #[error(
@@ -281,9 +282,14 @@ async fn publish_input(
     let nonce_path = get_nonce_path(&state_directory, &signer);
     let trusted_roots =
         TrustedRoots::load(&state_directory, trusted_root, policy.accepts_old_checkpoint(), config);
-    let directory =
-        DirectoryState::load(&state_directory, &signer, &file.path, trusted_roots.stored_slot)
-            .map_err(|cause| PublishError::NonceFile { path: nonce_path.clone(), cause })?;
+    let directory = DirectoryState::load(
+        &state_directory,
+        &signer,
+        &file.path,
+        trusted_roots.stored_slot,
+        first_slot,
+    )
+    .map_err(|cause| PublishError::NonceFile { path: nonce_path.clone(), cause })?;
     let stream_id = progress.stream_id;
     let layout = if is_packed { Layout::Packed { stream_id } } else { Layout::Single };
     let spool = Arc::new(Spool::new(disk, layout, seed).map_err(PublishError::Spool)?);
@@ -309,7 +315,7 @@ async fn publish_input(
     let trusted_roots = Some(trusted_roots);
     let driver =
         Driver { signer: signer.into(), policy, source: spool.clone(), nodes, trusted_roots };
-    let is_new_input = progress.offered_count == 0 && progress.completed_inputs.is_empty();
+    let is_new_input = progress.is_new();
     let ((headers, proven_headers), searched_directory) =
         (watch::channel(Default::default()), directory.clone());
     let published_input = PublishedInput { progress, directory };

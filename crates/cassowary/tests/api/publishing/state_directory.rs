@@ -106,6 +106,11 @@ async fn backup_from_before_an_input_is_refused_until_its_nonce_is_removed() {
     let log = network.read_log();
     let nonce_path = log.split(' ').find(|word| word.contains("/nonce-")).unwrap();
     std::fs::remove_file(network.get_path(nonce_path)).unwrap();
-    let builder = network.spawn_builder(&[network.get_url()], &["a", "b"]);
-    network.expect_success(builder, &["a", "x", "b"]).await;
+    let builder = network.spawn_builder(&[network.get_url()], &["y"]);
+    network.expect_success(builder, &["a", "x", "y"]).await;
+    // The removal says nothing about the inputs that the backup has begun.
+    network.expect_refusal(&["a", "b"], "an older backup").await;
+    let mut command = network.create_command(&[network.get_url()], &["a", "b"]);
+    command.arg(format!("--first-slot={}", network.read_slot()));
+    network.expect_success(command.spawn().unwrap(), &["a", "x", "y", "b"]).await;
 }
