@@ -1,12 +1,13 @@
 //! Replaces an output file as a whole, so that a failed write keeps the previous contents.
 
-use std::fs::Permissions;
+use std::fs::{File, Permissions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use cassowary_storage::sync_parent_directory;
-use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fremovexattr, fsetxattr, getxattr};
+use rustix::io::Errno;
 
 const ACCESS_LIST_ATTRIBUTE: &str = "system.posix_acl_access";
 const MAX_ATTRIBUTE_BYTES: usize = 64 * 1024;
@@ -20,7 +21,7 @@ fn read_access_list(path: &Path) -> Option<Vec<u8>> {
 
 /// Makes `bytes` the durable contents of `path`, or of the file that it links to. An existing file
 /// keeps its permissions, and its owner and group as far as this user may assign them. A device or a
-/// pipe, such as `/dev/null`, is written and not replaced.
+/// pipe, such as `/dev/null`, is written and not replaced. So is a mount point, which a crash can tear.
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     let existing = match path.metadata() {
         Ok(metadata) if !metadata.is_file() => return std::fs::write(path, bytes),
@@ -46,13 +47,49 @@ pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
     }
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
-    file.persist(&path)?;
-    sync_parent_directory(&path)
+    finish_replacement(&path, bytes, file.persist(&path).map(drop).map_err(|it| it.error))
+}
+
+/// No rename replaces a mount point, such as a file that is bound into a container, so it is overwritten.
+fn finish_replacement(
+    path: &Path,
+    bytes: &[u8],
+    rename_result: std::io::Result<()>,
+) -> std::io::Result<()> {
+    match rename_result {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            let mut file = File::options().write(true).open(path)?;
+            // A full disk must fail before the previous contents change.
+            match fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes.len().max(1) as u64) {
+                Err(Errno::OPNOTSUPP) => {}
+                result => result?,
+            }
+            file.write_all(bytes)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_all()
+        }
+        result => result.and_then(|()| sync_parent_directory(path)),
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A mount needs privileges, so the test supplies the error of its rename.
+    #[test]
+    fn mount_point_is_overwritten_and_any_other_failed_rename_keeps_the_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (error, bytes, expected) in [
+            (Errno::BUSY, "longer", "longer"),
+            (Errno::BUSY, "new", "new"),
+            (Errno::IO, "lost", "new"),
+        ] {
+            let result = finish_replacement(file.path(), bytes.as_bytes(), Err(error.into()));
+            assert_eq!(result.is_ok(), bytes == expected);
+            assert_eq!(std::fs::read_to_string(file.path()).unwrap(), expected);
+        }
+    }
 
     #[test]
     fn link_owner_and_permissions_outlive_the_replacement() {

@@ -44,10 +44,9 @@ pub enum ClientError {
     #[error("HTTP request failed: {}", find_root_cause(.0))]
     Transport(reqwest::Error),
     #[error(
-        "cannot load the CA certificates for HTTPS: {}; install ca-certificates or set SSL_CERT_FILE",
-        find_root_cause(.0)
+        "cannot load the CA certificates for HTTPS: {0}; install ca-certificates or set SSL_CERT_FILE"
     )]
-    Certificates(reqwest::Error),
+    Certificates(String),
     #[error("the response made no progress within its timeout")]
     StreamTimeout,
     #[error("the node answered {code}: {message}")]
@@ -116,6 +115,8 @@ pub struct ApiClient {
     secret_url: String,
     origin: String,
     http_client: reqwest::Client,
+    /// Fails every request.
+    certificate_error: Option<String>,
     max_response_bytes: usize,
     timeout: Duration,
     /// Whether `timeout` starts anew whenever the response makes progress.
@@ -131,6 +132,16 @@ impl std::fmt::Debug for ApiClient {
 impl ApiClient {
     /// `url` is `[http[s]://][USER:PASSWORD@]HOST[:PORT][/PATH]`.
     pub fn new(url: &str) -> Result<Self, ClientError> {
+        let client = Self::new_for_optional_use(url)?;
+        client.check_certificates().map(|()| client)
+    }
+
+    fn check_certificates(&self) -> Result<(), ClientError> {
+        self.certificate_error.clone().map(ClientError::Certificates).map_or(Ok(()), Err)
+    }
+
+    /// Is `new`, but missing CA certificates fail only a request.
+    pub fn new_for_optional_use(url: &str) -> Result<Self, ClientError> {
         let scheme = if url.contains("://") { "" } else { "http://" };
         let secret_url = format!("{scheme}{}", url.trim_end_matches('/'));
         let url = reqwest::Url::parse(&secret_url);
@@ -152,16 +163,19 @@ impl ApiClient {
             // The proxy of the environment would reach its own machine instead.
             builder = builder.no_proxy();
         }
-        let http_client = builder
+        let result = builder
             .redirect(reqwest::redirect::Policy::none())
             .user_agent("cassowary")
             .pool_idle_timeout(CLIENT_IDLE_TIMEOUT)
-            .build()
-            .map_err(ClientError::Certificates)?;
+            .build();
+        let certificate_error = result.as_ref().err().map(|it| find_root_cause(it).to_string());
+        let http_client =
+            result.or_else(|_| reqwest::Client::builder().tls_certs_only([]).build())?;
         Ok(Self {
             secret_url,
             origin,
             http_client,
+            certificate_error,
             max_response_bytes: MAX_CLIENT_RESPONSE_BYTES,
             timeout: DEFAULT_CLIENT_TIMEOUT,
             is_progress_timeout: false,
@@ -380,6 +394,7 @@ impl ApiClient {
     }
 
     async fn send_request(&self, request: RequestBuilder) -> Result<Response, ClientError> {
+        self.check_certificates()?;
         let response = tokio::time::timeout(self.timeout, request.send()).await;
         let response = response.map_err(|_| ClientError::StreamTimeout)??;
         let status = response.status();

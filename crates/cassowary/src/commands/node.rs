@@ -64,7 +64,7 @@ pub struct Arguments {
     checkpoint_file: Option<PathBuf>,
     /// Joins from the finalized checkpoint of the node with this API. Without --checkpoint, a new
     /// node trusts that node.
-    #[arg(long, value_name = "URL", conflicts_with = "checkpoint_file", value_parser = ApiClient::new)]
+    #[arg(long, value_name = "URL", conflicts_with = "checkpoint_file", value_parser = ApiClient::new_for_optional_use)]
     checkpoint_url: Option<ApiClient>,
     /// Reports and signs without signatures of more than half of the stake. Only for a network that
     /// has lost that stake permanently, and only with a correct clock. After a reboot or a restore, the node also

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use cassowary_api::schema::{NodeState, Status};
 use cassowary_api::{BlockId, CHECKSUM_HEADER};
 use cassowary_types::hash::hash_parts;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
 use crate::fixture::{DEAD_URL, RunningNode, Workspace, read_log_until};
@@ -232,22 +232,22 @@ async fn damaged_epoch_from_a_url_is_not_stored() {
     assert!(!has_finalized_anchor(&status));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// F776: the node has a finalized chain, so it would never use the URL.
-    #[tokio::test]
-    async fn unneeded_checkpoint_url_stops_a_start_without_certificates() {
-        let workspace = Workspace::create().await;
-        let (mut node, _) = export_checkpoint(&workspace).await;
-        node.process.kill().await.unwrap();
-        let mut command = workspace.create_command(
-            "node --network net/network.toml --keys-dir net/keys/node-0 --data-dir node-0 \
-             --listen 127.0.0.1:0 --api 127.0.0.1:0 --checkpoint-url https://127.0.0.1:1",
-        );
+#[tokio::test]
+async fn checkpoint_url_needs_certificates_only_at_a_start_that_uses_it() {
+    let workspace = Workspace::create().await;
+    let (mut node, _) = export_checkpoint(&workspace).await;
+    node.process.kill().await.unwrap();
+    for (directories, expected_text) in [
+        ("--keys-dir net/keys/node-0 --data-dir node-0", "synced"),
+        ("--keys-dir new-keys --data-dir new-data", "CA certificates"),
+    ] {
+        let mut command = workspace.create_command(&format!(
+            "node --network net/network.toml {directories} --log-format json --listen 127.0.0.1:0 \
+             --api 127.0.0.1:0 --checkpoint-url https://127.0.0.1:1"
+        ));
         command.env("SSL_CERT_FILE", "absent").env("SSL_CERT_DIR", "absent");
-        let output = tokio::time::timeout(Duration::from_secs(60), command.output()).await;
-        let log = String::from_utf8(output.unwrap().unwrap().stderr).unwrap();
-        assert!(log.contains("--checkpoint-url") && log.contains("certificate"), "{log}");
+        let mut process = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+        read_log_until(&mut BufReader::new(process.stderr.take().unwrap()).lines(), expected_text)
+            .await;
     }
 }
