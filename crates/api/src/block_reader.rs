@@ -74,7 +74,7 @@ impl<'a> BlockReader<'a> {
     }
 
     fn require_snapshot(&self) -> ApiResult<&ChainSnapshot> {
-        self.snapshot.as_deref().ok_or(ApiError::Syncing)
+        self.snapshot.as_deref().ok_or_else(|| self.server.describe_missing_head())
     }
 
     pub fn locate_block(&self, id: BlockId) -> ApiResult<BlockLocation> {

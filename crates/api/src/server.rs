@@ -8,9 +8,8 @@ use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use cassowary_network::Network;
-use cassowary_protocol::ChainSnapshot;
-use cassowary_protocol::PoolContents;
 use cassowary_protocol::history::RootRequest;
+use cassowary_protocol::{ChainSnapshot, PoolContents, Readiness, WaitReason};
 use cassowary_storage::{ChainStore, HistoryError, HistoryReader};
 use cassowary_types::{
     LightClientFinalityUpdate, LightClientOptimisticUpdate, NetworkConfig, Root, Slot,
@@ -166,7 +165,20 @@ impl Server {
     }
 
     pub fn require_snapshot(&self) -> ApiResult<Arc<ChainSnapshot>> {
-        self.find_snapshot().ok_or(ApiError::Syncing)
+        self.find_snapshot().ok_or_else(|| self.describe_missing_head())
+    }
+
+    /// An expired node does not catch up by itself, so its clients are told.
+    pub fn describe_missing_head(&self) -> ApiError {
+        match self.chain_status.load().readiness {
+            Readiness::Waiting { reason: WaitReason::TrustExpired { .. }, .. } => {
+                ApiError::NotHeld {
+                    subject: "the head".into(),
+                    cause: "its trust period has ended, so it needs a recent --checkpoint",
+                }
+            }
+            _ => ApiError::Syncing,
+        }
     }
 
     /// Runs `encode`, which is slow but needs at most `READ_TASK_BYTES`, on a blocking thread.

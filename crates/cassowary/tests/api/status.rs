@@ -2,6 +2,7 @@
 
 use cassowary_api::schema::NodeState;
 use cassowary_protocol::duties::{NotSigningReason, SigningStatus};
+use cassowary_protocol::{Readiness, WaitReason};
 
 use crate::fixture::{TestNode, create_chain_builder};
 
@@ -98,4 +99,16 @@ async fn failed_readiness_probe_has_the_form_of_an_error() {
     assert_eq!(response.json::<serde_json::Value>().await.unwrap()["code"], 503);
     let url = format!("{}/eth/v1/node/health?syncing_status=100", node.client.get_url());
     assert_eq!(reqwest::get(url).await.unwrap().status(), 206);
+}
+
+#[tokio::test]
+async fn refusal_of_the_head_names_an_expired_trust_period() {
+    let builder = create_chain_builder(0);
+    let node = TestNode::start(builder.get_config(), builder.get_anchor(), false).await;
+    let reason = WaitReason::TrustExpired { expiry_epoch: 3 };
+    node.edit_status(|it| it.readiness = Readiness::Waiting { reason, stake: Default::default() });
+    for path in ["/eth/v1/beacon/headers/head", "/eth/v1/beacon/states/head/validators"] {
+        let error = node.client.get_bytes(path).await.unwrap_err();
+        assert!(error.is_transient() && error.to_string().contains("trust period"), "{error}");
+    }
 }
