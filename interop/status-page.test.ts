@@ -30,7 +30,7 @@ async function openPage(answers: Record<string, object> = {}): Promise<[Page, st
 }
 
 const liveStatus = ((await (await fetch(`${apiUrl}/cassowary/v1/status`)).json()) as {
-  data: { history: object };
+  data: { history: object; head: object };
 }).data;
 const backfill = {
   missing_chunk_count: "3",
@@ -176,14 +176,78 @@ test("lists the node's validators in pages, and marks their problems", async () 
   assert.deepEqual(problems, []);
 });
 
-/** F778. It passes only while the bug shows. */
-test("known issue: the badge stays green although no key signs", async () => {
-  const status = {
-    ...liveStatus,
-    readiness: { state: "synced" },
-    validators: { count: "5", not_signing_count: "5", description: "the keys have no record" },
-  };
-  const [page] = await openPage({ "/cassowary/v1/status": status });
-  await page.getByText("5 validators not signing").waitFor();
-  assert.equal(await page.locator("#state.good").count(), 1);
+/** Opens the page of a synced node whose status has `fields`. */
+async function openStatus(fields: object): Promise<Page> {
+  const readiness = { state: "synced" };
+  const [page] = await openPage({ "/cassowary/v1/status": { ...liveStatus, readiness, ...fields } });
+  await page.locator("#summary").getByText("Head slot").waitFor();
+  return page;
+}
+
+const readTile = (page: Page, label: string): Promise<string> =>
+  page.locator("#summary > div", { hasText: label }).innerText();
+
+test("has a green badge only while every key with duties signs", async () => {
+  const cases = [["5", "fence", "bad"], ["2", "fence", "warning"], ["2", "exited", "good"]];
+  for (const [not_signing_count, reason, expected] of cases) {
+    const page = await openStatus({ validators: { count: "5", not_signing_count, reason, description: reason } });
+    assert.equal(await page.locator("#state").getAttribute("class"), `badge ${expected}`);
+    await page.close();
+  }
+});
+
+test("names an unreachable signer before the node has caught up", async () => {
+  const readiness = { state: "catching_up", description: "waiting" };
+  for (const [reason, expected] of [["signer_unreachable", 1], ["node_not_current", 0]]) {
+    const validators = { count: "0", not_signing_count: "0", reason, description: "the cause" };
+    const page = await openStatus({ readiness, head: null, validators });
+    assert.equal(await page.getByText("Validators not signing: the cause").count(), expected);
+    await page.close();
+  }
+});
+
+test("forecasts the disk only from a measured growth, and warns of its end", async () => {
+  for (const growth_measured of [false, true]) {
+    const disk = { available_bytes: "7000000000", bytes_per_day: "9000000000", remaining_days: "0", growth_measured };
+    const page = await openStatus({ history: { ...liveStatus.history, disk } });
+    assert.equal((await readTile(page, "Disk left")).includes("0 days"), growth_measured);
+    assert.equal(await page.getByText("reaches its reserve").count(), Number(growth_measured));
+    await page.close();
+  }
+});
+
+test("calls a payload empty only after its slot", async () => {
+  const head = { ...liveStatus.head, slot: "100", payload_status: "empty" };
+  for (const [clock_slot, expected] of [["100", /payload pending$/], ["101", /empty$/]] as const) {
+    const page = await openStatus({ head, clock_slot });
+    assert.match(await readTile(page, "Head slot"), expected);
+    await page.close();
+  }
+});
+
+test("shows no remaining time from the first rate of a download", async () => {
+  const getHistory = (remaining_seconds: string): object => ({
+    ...liveStatus.history,
+    complete: false,
+    backfill: { ...backfill, remaining_seconds },
+  });
+  const page = await openStatus({ history: getHistory("4920") });
+  assert.doesNotMatch(await page.locator("#notices").innerText(), /82 min/);
+  const data = { ...liveStatus, history: getHistory("67") };
+  await page.route(`${apiUrl}/cassowary/v1/status`, (route) => route.fulfill({ json: { data } }));
+  await page.getByText("about 67 s left").waitFor();
+  await page.close();
+});
+
+test("keeps the last data if the node stops during a panel's request", async () => {
+  const [page] = await openPage();
+  await page.locator("#peers .score").first().waitFor();
+  await page.route(`${apiUrl}/cassowary/v1/peers`, async (route) => {
+    await page.route(`${apiUrl}/**`, (laterRoute) => laterRoute.abort());
+    await route.abort();
+  });
+  await page.getByRole("status").getByText("Unreachable").waitFor();
+  assert.equal(await page.getByText("Not available").count(), 0);
+  assert.ok((await page.locator("#peers .score").count()) > 0);
+  await page.close();
 });

@@ -15,12 +15,13 @@
  * @typedef {{ share_count: string, stored_count: string, missing_count: string,
  *   surplus_count: string }} Segments
  * @typedef {{ available_bytes: string, bytes_per_day: string, remaining_days: string,
- *   at_reserve: boolean }} Disk
+ *   growth_measured: boolean, at_reserve: boolean }} Disk
  * @typedef {"waiting_for_checkpoint" | "catching_up" | "isolated" | "stalled" | "synced"} NodeState
  * @typedef {{ readiness: { state: NodeState, description: string }, clock_slot: string,
  *   head: Head | null, justified: Checkpoint | null, finalized: Checkpoint | null,
  *   stored_finalized: Checkpoint | null, history: HistoryStatus,
- *   validators: { count: string, not_signing_count: string, description: string | null },
+ *   validators: { count: string, not_signing_count: string, reason: string | null,
+ *     description: string | null },
  *   signatures_forgeable: boolean }} Status
  * @typedef {{ slot: string, block_root: string, payload_status: PayloadStatus | "pending",
  *   parent_root: string, parent_payload_status: PayloadStatus | "pending" | null, weight: string,

@@ -26,6 +26,9 @@ const BADGES = {
   synced: ["Synced", "good"],
 };
 
+/** Keys that have no duties. */
+const INACTIVE_REASONS = ["pending_deposit", "exited"];
+
 /** @type {Status | null} Null while the node does not answer. */
 let status = null;
 /** @type {Date | undefined} */
@@ -52,8 +55,11 @@ async function updateStatus() {
   const newStatus = await fetchData("cassowary/v1/status").finally(() => clearTimeout(timer));
   [status, statusTime] = [newStatus, new Date()];
   const [text, severity] = BADGES[status.readiness.state];
-  const isBackfilling = severity === "good" && !status.history.complete;
-  showState(isBackfilling ? `${text}, backfilling` : text, severity);
+  const { count, not_signing_count, reason } = status.validators;
+  if (severity !== "good") showState(text, severity);
+  else if (reason && !INACTIVE_REASONS.includes(reason))
+    showState(`${text}, keys not signing`, not_signing_count === count ? "bad" : "warning");
+  else showState(status.history.complete ? text : `${text}, backfilling`, severity);
   getElement("forgeable").hidden = !status.signatures_forgeable;
   showSummary(status);
   showHistory(status.history);
@@ -97,16 +103,27 @@ async function updateIdentity() {
   setChildren("identity", `${abbreviateId(peer_id)} · ${version}`);
 }
 
-/** @type {(...ids: string[]) => (error: unknown) => void} */
+/** @type {(error: unknown) => void} */
+function handleStatusError(error) {
+  console.warn(error);
+  showOutage("Unreachable");
+}
+
+/**
+ * If the whole node has stopped answering, the panels keep their last data.
+ * @type {(...ids: string[]) => (error: unknown) => Promise<void>}
+ */
 const createErrorHandler =
   (...ids) =>
-  (error) =>
-    ids.forEach((id) => setChildren(id, createPlaceholder(`Not available. ${error}`)));
+  async (error) => {
+    await updateStatus().catch(handleStatusError);
+    if (status) ids.forEach((id) => setChildren(id, createPlaceholder(`Not available. ${error}`)));
+  };
 
 /**
  * Runs `update` now, and then repeatedly. A hidden page polls only the status, which its title shows.
  * @param {() => Promise<void>} update
- * @param {(error: unknown) => void} handleError
+ * @param {(error: unknown) => unknown} handleError
  * @param {number} intervalFactor
  */
 async function startPolling(update, handleError, intervalFactor = 0) {
@@ -128,10 +145,7 @@ async function startPolling(update, handleError, intervalFactor = 0) {
 // A browser runs no timer of a frozen tab.
 document.addEventListener("freeze", () => showOutage("Paused"));
 getElement("resume-tree").addEventListener("click", () => getElement("tree").scrollTo(0, 0));
-await startPolling(updateStatus, (error) => {
-  console.warn(error);
-  showOutage("Unreachable");
-});
+await startPolling(updateStatus, handleStatusError);
 await Promise.all([
   startPolling(updateTree, createErrorHandler("tree"), TREE_INTERVAL_FACTOR),
   startPolling(updatePeers, createErrorHandler("peers", "bans")),

@@ -7,6 +7,10 @@ import { createHtml, createId, formatInteger, setChildren } from "./dom.js";
 
 /** A healthy chain finalizes two epochs behind the clock, and three at an epoch's start. */
 const MAX_FINALITY_LAG_EPOCHS = 4;
+const DISK_WARNING_DAYS = 7;
+
+/** The backfill's remaining seconds, in the last polls. */
+let recentEstimates = [0, 0, 0, 0, 0];
 
 /** @type {(count: string | number, noun: string) => string} */
 const formatCount = (count, noun) =>
@@ -16,6 +20,15 @@ const formatCount = (count, noun) =>
 function formatDuration(seconds) {
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+/**
+ * Returns whether the last estimates agree within a factor of 2. A download's first rates do not.
+ * @param {number} seconds 0 without an estimate.
+ */
+function recordEstimate(seconds) {
+  recentEstimates = [...recentEstimates.slice(1), seconds];
+  return Math.max(...recentEstimates) < 2 * Math.min(...recentEstimates);
 }
 
 /** @type {(history: HistoryStatus) => string} */
@@ -34,7 +47,7 @@ function describeBackfill({ backfill }) {
   ];
   if (!backfill.has_source) parts.push("waiting for peers that have them");
   else if (!rate) parts.push("nothing arrives from the peers that announce them");
-  if (backfill.remaining_seconds)
+  if (recordEstimate(Number(backfill.remaining_seconds)))
     parts.push(`about ${formatDuration(Number(backfill.remaining_seconds))} left`);
   return parts.join(" · ");
 }
@@ -89,12 +102,11 @@ const formatBytes = (byteCount) =>
 /** @type {(history: HistoryStatus) => HTMLElement} */
 function createDiskTile({ disk }) {
   if (!disk) return createTile("Disk left", "–");
-  return createTile(
-    "Disk left",
-    formatCount(disk.remaining_days, "day"),
-    `${formatBytes(disk.available_bytes)} free`,
-    `${formatBytes(disk.bytes_per_day)} a day`,
-  );
+  const free = `${formatBytes(disk.available_bytes)} free`;
+  if (!disk.growth_measured)
+    return createTile("Disk left", disk.at_reserve ? "0 days" : "–", free, "measuring the growth");
+  const rate = `${formatBytes(disk.bytes_per_day)} a day`;
+  return createTile("Disk left", formatCount(disk.remaining_days, "day"), free, rate);
 }
 
 /** @type {(status: Status, checkpoint: Checkpoint) => number} */
@@ -110,11 +122,12 @@ function createNotices(status) {
   if (readiness.state !== "synced") notices.push([head ? "bad" : "warning", readiness.description]);
   else if (lagEpochs > MAX_FINALITY_LAG_EPOCHS)
     notices.push(["warning", `Finality is ${formatCount(lagEpochs, "epoch")} behind the clock`]);
-  if (head && validators.description)
-    notices.push([
-      "bad",
-      `${formatCount(validators.not_signing_count, "validator")} not signing: ${validators.description}`,
-    ]);
+  // Without a head, the first notice covers that reason. A node learns its signer's keys from the signer.
+  if (validators.description && (head || validators.reason !== "node_not_current")) {
+    const { count, not_signing_count, description } = validators;
+    const subject = count === "0" ? "Validators" : formatCount(not_signing_count, "validator");
+    notices.push(["bad", `${subject} not signing: ${description}`]);
+  }
   if (history.anchor_slot !== null && !history.complete)
     notices.push(["verified", describeBackfill(history)]);
   if (history.disk?.at_reserve)
@@ -122,6 +135,8 @@ function createNotices(status) {
       "bad",
       "The disk is at its reserve: the node keeps only the new segments that too few others keep",
     ]);
+  else if (history.disk?.growth_measured && Number(history.disk.remaining_days) < DISK_WARNING_DAYS)
+    notices.push(["warning", "The disk reaches its reserve within a week"]);
   return notices.map(([className, text]) => createHtml("p", { class: className }, text));
 }
 
@@ -139,13 +154,16 @@ export function showSummary(status) {
         )
       : createTile(label, "–", fallback);
   const headAge = formatCount(Math.max(0, Number(clock_slot) - Number(head?.slot)), "slot");
+  const isPayloadPending =
+    head?.payload_status === "empty" && Number(head.slot) >= Number(clock_slot);
+  const payloadText = isPayloadPending ? "payload pending" : (head?.payload_status ?? "");
   const signingCount = Number(validators.count) - Number(validators.not_signing_count);
   setChildren("notices", ...createNotices(status));
   setChildren(
     "summary",
     createTile("Clock slot", formatInteger(clock_slot), head ? `head is ${headAge} old` : ""),
     head
-      ? createTile("Head slot", formatInteger(head.slot), createId(head.root), head.payload_status)
+      ? createTile("Head slot", formatInteger(head.slot), createId(head.root), payloadText)
       : createTile("Head slot", "–", "not caught up"),
     createCheckpointTile("Justified epoch", status.justified, ""),
     createCheckpointTile(

@@ -54,7 +54,7 @@ export async function updateValidators(hasValidators) {
   setChildren(
     "validator-summary",
     `${formatInteger(Math.min(offset + 1, endOffset))} to ${formatInteger(endOffset)} of ${formatInteger(count)}, ` +
-      `problems first · ${formatEth(Number(page.balance))} · ${formatEarnings(page.duties)} since the start`,
+      `duplicates and most misses first · ${formatEth(Number(page.balance))} · ${formatEarnings(page.duties)} since the epoch before the start`,
   );
   setChildren("validators", createTable(HEADINGS, page.validators.map(createCells), "None."));
   getElement("previous-validators").toggleAttribute("disabled", offset === 0);

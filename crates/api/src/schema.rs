@@ -189,6 +189,9 @@ pub struct DiskStatus {
     /// Whole days until the reserve, at that rate.
     #[serde(with = "quoted_u64")]
     pub remaining_days: u64,
+    /// Whether that rate covers enough time for a forecast.
+    #[serde(default)]
+    pub growth_measured: bool,
     pub at_reserve: bool,
 }
 

@@ -119,6 +119,7 @@ impl StatusReader {
                 reserve_bytes: disk.space.get_reserve_bytes(),
                 bytes_per_day: disk.bytes_per_day,
                 remaining_days: disk.get_remaining_days() as u64,
+                growth_measured: disk.is_measured,
                 at_reserve: progress.share.is_at_reserve,
             }),
             backfill: BackfillStatus {

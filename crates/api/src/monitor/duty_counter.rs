@@ -24,7 +24,7 @@ pub struct Outcomes {
     pub missed: u64,
 }
 
-/// Since the node's start, or since the validator's key has arrived.
+/// From the epoch before the node's first keys, or since the validator's key has joined others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct DutyCounts {
     pub votes: Outcomes,

@@ -16,7 +16,8 @@ use cassowary_protocol::signer::KeyList;
 use cassowary_state::BeaconState;
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::{
-    Gwei, NetworkConfig, SignedBeaconBlock, Slot, ValidatorIndex, read_system_time,
+    Gwei, NetworkConfig, SignedBeaconBlock, Slot, ValidatorIndex, get_epoch, get_start_slot,
+    read_system_time,
 };
 use parking_lot::Mutex;
 
@@ -119,7 +120,12 @@ impl Monitor {
         let (status, follower) =
             (server.chain_status.load_full(), &mut *server.monitor.follower.lock());
         if !Arc::ptr_eq(&follower.key_list, &status.key_list) {
-            follower.counter.set_validators(&status.key_list.indices, clock_slot + 1);
+            // The chain has yet to charge for the last two epochs of an outage before the start.
+            let first_slot = match follower.key_list.indices.is_empty() {
+                true => get_start_slot(get_epoch(clock_slot).saturating_sub(1)).max(1),
+                false => clock_slot + 1,
+            };
+            follower.counter.set_validators(&status.key_list.indices, first_slot);
             follower.key_list = status.key_list.clone();
         }
         let Some(snapshot) = status.get_current_snapshot() else { return };

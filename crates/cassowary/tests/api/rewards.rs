@@ -9,7 +9,7 @@ use cassowary_types::PublicKey;
 use serde_json::{Value, json};
 
 use crate::duties::post_json;
-use crate::fixture::{SEED, TestNode};
+use crate::fixture::{SEED, TestNode, create_chain_builder};
 use crate::routes::{assert_gone, assert_not_yet_verified, start_finalized_node};
 
 fn parse_amount(value: &Value) -> i64 {
@@ -129,4 +129,24 @@ async fn local_validators_are_listed_in_pages_with_duplicates_first() {
     assert!(
         metrics.text().await.unwrap().contains("cassowary_duplicate_validator{index=\"9\"} 1\n")
     );
+}
+
+#[tokio::test]
+async fn votes_that_an_outage_has_cost_just_before_the_start_are_counted() {
+    let mut builder = create_chain_builder(4 * 32);
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    for slot in 1..=4 * 32 {
+        let participation = if slot < 3 * 32 { 1.0 } else { 0.0 };
+        node.add_block(&mut builder, &BlockOptions { participation, ..Default::default() });
+    }
+    let key_list = KeyList { indices: (0..64).collect(), ..Default::default() };
+    node.edit_status(|status| status.key_list = key_list.into());
+    let page = loop {
+        match node.get_json("/cassowary/v1/local_validators").await["data"].take() {
+            page if page["count"] == "64" => break page,
+            _ => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    };
+    // The head is 16 slots after the first 17 of epoch 3, which have two voters each.
+    assert_eq!(page["duties"]["votes"], json!({ "included": "0", "missed": "34" }));
 }

@@ -19,6 +19,8 @@ pub struct DiskForecast {
     pub space: DiskSpace,
     pub bytes_per_day: u64,
     pub remaining_time: Duration,
+    /// Whether the rate covers `MIN_WARNING_SPAN`.
+    pub is_measured: bool,
     /// Whether the reserve is less than `WARNING_DAYS` away, by a rate that covers enough time.
     pub is_urgent: bool,
 }
@@ -71,6 +73,7 @@ impl GrowthMeter {
             space,
             bytes_per_day: bytes_per_day as u64,
             remaining_time: Duration::from_secs((days * DAY.as_secs_f64()) as u64),
+            is_measured: span >= MIN_WARNING_SPAN,
             is_urgent: days < WARNING_DAYS && span >= MIN_WARNING_SPAN,
         }
     }
@@ -105,6 +108,7 @@ mod tests {
                     0,
                 );
                 assert_eq!(forecast.is_urgent, hour >= 3, "hour {hour}");
+                assert_eq!(forecast.is_measured, hour >= 3, "hour {hour}");
                 assert!(hour == 0 || forecast.bytes_per_day.abs_diff(72 * GB) < 10);
             }
         }
