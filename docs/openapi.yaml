@@ -561,12 +561,13 @@ components:
             disk:
               description: The volume of the history directory. It is null before the node has a checkpoint.
               type: [object, "null"]
-              required: [available_bytes, reserve_bytes, bytes_per_day, remaining_days, at_reserve]
+              required: [available_bytes, reserve_bytes, bytes_per_day, remaining_days, growth_measured, at_reserve]
               properties:
                 available_bytes: { $ref: "#/components/schemas/Uint64" }
                 reserve_bytes: { $ref: "#/components/schemas/Uint64" }
                 bytes_per_day: { $ref: "#/components/schemas/Uint64" }
                 remaining_days: { description: Whole days until the reserve., $ref: "#/components/schemas/Uint64" }
+                growth_measured: { description: The rate covers three hours. Until then the forecast is unreliable., type: boolean }
                 at_reserve: { type: boolean }
             complete:
               description: No record, period record or recent payload is missing, nor a required block that the node had.
@@ -677,7 +678,7 @@ components:
         included: { $ref: "#/components/schemas/Uint64" }
         missed: { $ref: "#/components/schemas/Uint64" }
     DutyCounts:
-      description: Since the node's start, or since the key's arrival. Amounts are in Gwei.
+      description: From the epoch before the node's first keys, or since a later key's arrival. Amounts are in Gwei.
       type: object
       required: [votes, blocks, sync_votes, rewards, penalties]
       properties:

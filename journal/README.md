@@ -641,10 +641,10 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F766](bugs/F766-backfill-delays-first-head.md): The backfill delayed a joiner's first head by a quarter (fixed)
 - [F767](bugs/F767-flood-peer-sums-with-the-stand-in.md): The test flooder was banned under BLS
 - [F773 and F715](bugs/F773-keys-directory-checks.md): Commands skipped the checks of the keys directory, and migrated it
-- [F774](bugs/F774-wrong-status-codes.md): Three wrong answers about what a client should do (fixed in part)
+- [F774](bugs/F774-wrong-status-codes.md): Three wrong answers about what a client should do (fixed)
 - [F775](bugs/F775-errors-name-no-cause.md): Two errors named a wrong cause or none
-- [F776](bugs/F776-unneeded-option-and-mount-point.md): An unneeded option stops a start, and a file that is a mount point cannot be saved (open)
-- [F778](bugs/F778-status-page-misleads.md): The status page misleads in several states (open)
+- [F776](bugs/F776-unneeded-option-and-mount-point.md): An unneeded option stops a start, and a file that is a mount point cannot be saved (fixed)
+- [F778](bugs/F778-status-page-misleads.md): The status page misleads in several states (fixed)
 - [F779](bugs/F779-manual-omits-account-keys.md): The manual did not say to back up an account key (fixed in part)
 - [F800](bugs/F800-summary-outlives-its-schedule.md): A summary outlived the schedule that it was written under (fixed)
 - [F801](bugs/F801-allocation-to-an-invalid-key.md): `--allocate` accepted a key that nobody can have (fixed)
@@ -666,6 +666,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F941](bugs/F941-ciphertext-delays-the-earlier-payload.md): A ciphertext delayed the earlier payload behind a slow downlink (fixed in part)
 - [F950](bugs/F950-start-states-stay-in-memory.md): A node never freed the states of its start
 - [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (open)
+- [F1040](bugs/F1040-removed-nonce-repeats-another-input.md): The remedy for a restored directory repeated the messages of another input (fixed)
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
 - [K114](bugs/K114-balance-beyond-the-trust-period.md): `wallet balance` answered from an expired root (fixed)
 - [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes
