@@ -666,6 +666,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F941](bugs/F941-ciphertext-delays-the-earlier-payload.md): A ciphertext delayed the earlier payload behind a slow downlink (fixed in part)
 - [F950](bugs/F950-start-states-stay-in-memory.md): A node never freed the states of its start
 - [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (open)
+- [F1000](bugs/F1000-new-stall-confirms-a-marker.md): An original took its own stall for the network's (fixed)
 - [F1040](bugs/F1040-removed-nonce-repeats-another-input.md): The remedy for a restored directory repeated the messages of another input (fixed)
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
 - [K114](bugs/K114-balance-beyond-the-trust-period.md): `wallet balance` answered from an expired root (fixed)

@@ -50,7 +50,7 @@ a copy's fork, so the bounds on slots and targets now hold after every stop of o
 
 That tester also found the cost: a stop of 8 s in a stall fenced a node with 30%, beside another 30%. A copy's votes raise its source only in the epoch after their target, so a stop that ends before then now needs no confirmation. A longer one still does,
 because the copy can have justified together with the absent 40%.
-At first a separate signer also got the extra epoch of a stall. Another tester slashed 12 of its 32 validators: its node was only cut off, and had kept an old answer. A node has a new one, but that can include another original whose copy has finalized elsewhere, which slashed 8 of 16. A stall now counts only if the node and the running seats have over a third of the stake.
+At first a separate signer also got the extra epoch of a stall. Another tester slashed 12 of its 32 validators: its node was only cut off, and had kept an old answer. A node has a new one, but that can include another original whose copy has finalized elsewhere, which slashed 8 of 16. A stall now counts only if the node and the running seats have over a third of the stake, and if it is [not new](bugs/F1000-new-stall-confirms-a-marker.md).
 
 A copy's justification needs two thirds of the stake, so any other third has taken part in it. For a node with over a third of the stake, half of the others have to do. Two thirds of a PTC always confirm.
 A node that lacks the confirmation waits for it for four more slots, since its own keys are an answer before any nonce has been signed. The first version decided at once, by which a node with a majority would have been fenced beside running peers.
@@ -60,5 +60,4 @@ A node that lacks the confirmation waits for it for four more slots, since its o
 | Case | Why |
 | --- | --- |
 | The answer and the quorum use finalized weights, so a restored founder that has since become a minority is its own quorum | Its backup shows no later deposit. Counting all stake that the churn limit can have activated would stop a network of 64 validators after an outage of 32 epochs, and a power loss must not need an operator. The founder is also its own quorum while it still has two thirds, so this is [K1](bugs/K1-restored-majority.md). Its reports stay fenced. Not built |
-| A start on a clock before genesis ([F520](bugs/F520-record-equals-a-launch.md)) | Reporting nothing before genesis would only move the wrong answer to the moment at which that clock reaches it. Closing it takes a majority's answer at every launch. Not built |
 | A resumed snapshot of the memory ([K2](bugs/K2-restore-with-clock-set-back.md)) | An answer that is renewed in each slot is still valid in the resumed one, and would stop every cut-off side. Not built |

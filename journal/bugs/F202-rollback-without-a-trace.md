@@ -8,8 +8,10 @@
 
 **Cost.** A stop of over four slots loses its votes, and those of the epoch in which it ends if that is a later one or finality stalls. A node that returns without a third of the stake beside it waits four more slots and is fenced. So is a network that returns from an outage with under two thirds, which then needs `keys accept-copy`.
 
-**What stays open.** A quorum or a running third can lack the copy's last justification, as in [K1](K1-restored-majority.md). A node with two thirds of the stake is its own quorum, and has to resume after a power loss.
-`touch` closes both: `original_whose_copy_has_run_elsewhere_equals_a_long_stop`.
+Any vote of the copy that the original sees makes its record suspect, as in [K1](K1-restored-majority.md), and fences its keys and reports whatever confirms the marker (`original_that_is_its_own_quorum_is_silent_beside_a_peer_with_a_vote_of_its_copy`).
+
+**The limit** is a quorum or a running third that has no vote of the copy. The original then has the inputs of a long stop (`original_whose_copy_has_run_elsewhere_equals_a_long_stop`). Beside a quorum, a wait would halt a network that was stopped as a whole.
+Beside a running third, it would take a network with 50 to 67% of its stake below the majority that the leak needs. `touch` closes both.
 
 **Tests.** `cut_off_originals_with_a_majority_are_silent_until_they_have_the_chain_of_their_copies`, `originals_do_not_confirm_each_other_beside_a_running_minority`, `original_beside_the_network_repeats_no_vote_of_its_cut_off_copy`, `stop_in_a_stall_needs_no_confirmation_until_the_second_epoch_after_it`,
 `a_long_stop_sets_a_fence_unless_other_validators_have_extended_the_chain`.

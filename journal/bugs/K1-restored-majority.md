@@ -1,6 +1,22 @@
 # K1: restored and stale nodes take each other for evidence
 
-Closed for finality by [the fence](../recovery.md): no node without a matching marker reports less than the time allows, however much stake was restored. Test: `snapshots_and_stale_majority_keep_their_finality`. After a snapshot and a reboot, a surround vote remains possible if no member of the quorum holds the lost source. That is a limit: `snapshot_without_a_holder_in_its_quorum_equals_a_power_loss`.
+Closed for finality by [the fence](../recovery.md): no node without a matching marker reports less than the time allows, however much stake was restored. Test: `snapshots_and_stale_majority_keep_their_finality`.
+
+After a snapshot and a reboot, the quorum could still release a key whose lost source no member held.
+
+**Fix (0.7.0).** A snapshot leaves no trace on the disk, but the votes that it has lost are on other nodes. A record becomes suspect once gossip or fork choice has a vote of its keys that it lacks, and no quorum releases a suspect key.
+An intact record has all its votes, so a network still resumes by itself after a power loss. Test: `quorum_releases_no_record_that_lacks_a_vote_of_its_keys`.
+
+**Cost.** A snapshot whose stake finality needs now waits for `keys accept-copy` in a stall, like a restore from files. A separate signer sees only votes of the last two epochs.
+
+**The limit** is a node that was cut off from the whole quorum from its snapshot on. `snapshot_without_a_holder_in_its_quorum_equals_a_power_loss` gives it the inputs of a power loss after which 70% of the stake returns.
+A wait there breaks the promise that two thirds resume by themselves: nobody votes, so nothing is ever justified.
+
+| Option, on paper | Why not |
+| --- | --- |
+| No quorum, or one of all stake | One absent validator would halt the network until every operator runs the override, which checks less than the quorum |
+| Bound the lost source by the quorum's highest target | That epoch can never be justified once its votes are too old to include |
+| Let the quorum's presence justify an epoch, as a view change does | No key would need an old source. Presence is not slashable, so finality would lose its accountability |
 
 ## Until release 0.5.3
 

@@ -1,7 +1,14 @@
 # K119: a signer's token and its hostile nodes
 
-Found in the project's records and by a model's review. Open in part.
+Found in the project's records and by a model's review.
 
 One recorded handshake lets an attacker test guesses of the token, and any 32 bytes of text were accepted. A token that is not in a random generator's form, such as a passphrase, is now refused. That is a heuristic: a token of mixed case can still be weak. A password-authenticated handshake would end the guessing, but needs a new protocol between signer and nodes. Test: `a_short_long_guessable_or_readable_token_file_is_refused`.
 
-A hostile node still gets sync votes for any block, and can waste duties. Signing only what half of the nodes request was not built: two paused nodes would then stop the third, and each vote would wait for the second fastest node. `one_hostile_node_gets_no_sync_vote_for_a_block_that_the_others_lack` is expected to fail.
+A hostile node also got sync votes for any block, by asking first. Light clients believe those without the block, and they are not slashable.
+
+**Fix.** A sync vote is signed once half of the current nodes have sent an equal request. Test: `one_hostile_node_gets_no_sync_vote_for_a_block_that_the_others_lack`.
+
+**Cost.** Of three nodes, the vote waits for the second. If two are paused it is up to two slots late, and if two are cut off it names their old head until their tunnels open.
+
+**The limit.** A hostile node can still ask first for a block, a committee vote or a PTC vote, none of which is then slashable. Honest nodes build different blocks, and one that alone has peers equals a hostile one. Waiting for a second node would break the promise that a signer works while any node does.
+With one shared token, the signer cannot tell one node from several, which is why the manual gives each its own.

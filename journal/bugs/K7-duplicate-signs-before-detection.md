@@ -1,6 +1,34 @@
 # K7: a second node with a copied record signs before it detects the first
 
-A limit, which `docs/promises.md` states. `copy_beside_a_cut_off_original_equals_a_move` gives the node identical inputs in two runs.
+Fixed for the usual case, in which a machine is cut off and its operator starts a copy. The rest is a limit.
+
+**Fix.** Two rules meet in time:
+
+1. A node stops signing after an epoch in which under a quarter of the stake has voted on blocks that it holds, unless a majority has signed presence. It keeps its permit, so it still detects duplicates, and resumes four slots after a heal, by when it has the copy's votes.
+2. A copied record waits for two whole epochs. A connected original votes in the first, and one that is cut off stops in the second. A snapshot counts as a copy once the node sees a vote that its record lacks.
+
+The copy's wait ends if no block since its start has two thirds of the sync seats, because the network then needs its stake. It is skipped for a restore in place, and `keys accept-copy` ends it.
+An import needs no wait of its own: the export has stopped the source, or it has no recent history and waits already.
+
+**Cost.** A moved or restored directory loses two more epochs of rewards. An isolated side builds no fork after an epoch, and loses four slots after the heal. A network that has lost three quarters of its stake makes no blocks without `--waive-evidence`; it could not finalize or leak before either.
+
+| Option | Result |
+| --- | --- |
+| The isolated node gives up its answer | On paper: it would report no head, and miss P5 by the time of a new answer |
+| Revoke the permit meanwhile | On paper: a new permit observes stopped duplicates again, and would release them |
+| Any recent marker at the path skips the wait | My first version. A standby that runs as a follower has one. The marker must now be that of a signing record in use |
+| Stop below a third, or below half | Not built. A side of that size is no longer one machine, and the estimate's noise would stop honest networks near the threshold |
+
+**Tests.** `copy_signs_only_after_its_cut_off_original_has_stopped`, `copy_that_the_network_needs_for_finality_signs_from_the_next_epoch`, `isolated_sides_resume_signing_on_presence_after_a_heal`, `a_copied_record_waits_for_its_original_while_the_network_finalizes_without_it`.
+
+**What stays.**
+
+| Case | Why |
+| --- | --- |
+| The original's side has a majority | A limit. It must go on, or absent stake would never leak. The copy must sign, or a moved majority would never finalize: `copy_beside_a_cut_off_majority_equals_a_move` |
+| That side has a quarter to a half, or the rest has under two thirds | Open. Stopping every minority, and fencing the copy until a chain justifies without it, would close it. Every move of a third of the stake would then halt finality until `keys accept-copy` |
+| A snapshot, none of whose keys has voted since | A limit. It equals a reboot, after which keys sign within the next epoch |
+| Two copies start together | Open. Both wait equally long, and then only the delayed votes below reveal them |
 
 ## Until release 0.5.3
 
@@ -19,12 +47,12 @@ every copy would break that promise, and two copies that start together would st
 An attempt let a copy sign only sync votes for 16 slots, whose random delays reveal another copy. Two connected copies that started 1 s apart then no longer both signed. It was not kept, because no restored node proposed in that time,
 and four tests of restores missed their deadlines. It cannot help copies that are cut off from each other, or have no sync committee seat.
 
-## Release 0.7.0
+## Two connected nodes
 
 Two connected nodes that observed one key together saw nothing. Without a sync committee seat they then signed identical votes, and nothing stopped either before their blocks differed.
 
 For 8 epochs after an observation ends, or after a start on a copied record, a process now delays its committee votes to the vote deadline in a random half of the slots. Each vote of a key then shows the other process with a probability of a half, and a batch stops as a whole. Unlike the attempt above, that costs no duty, since a vote at the deadline is timely.
 
-It shortens the exposure from unbounded to two epochs on average for one key, and to a few slots for a batch. A block in that time can still be slashable, and cut-off copies see nothing. Making every copy wait for two epochs, and stopping a cut-off minority, were not tried.
+It shortens the exposure from unbounded to two epochs on average for one key, and to a few slots for a batch. A block in that time can still be slashable, and cut-off copies see nothing.
 
 Test: `keys_that_two_nodes_observe_together_stop_on_one_of_them`.

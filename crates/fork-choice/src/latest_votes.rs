@@ -166,6 +166,11 @@ impl LatestVotes {
         }
     }
 
+    /// Returns the slot of the latest counted vote of validator `index`, without the deferred votes.
+    pub fn get_vote_slot(&self, index: ValidatorIndex) -> Option<Slot> {
+        Slot::from(self.targets.get(*self.counted.get(index as usize)?).end_slot).checked_sub(1)
+    }
+
     /// Records that a live block includes votes which [`Self::apply`] has counted.
     pub fn mark_included(&mut self, aggregate: Aggregate) {
         if self.deferred_inclusions.len() == MAX_DEFERRED_INCLUSIONS {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use cassowary_types::hash::hash_parts;
-use cassowary_types::{Checkpoint, Epoch, PayloadStatus, Root, Slot};
+use cassowary_types::{Checkpoint, Epoch, PayloadStatus, Root, Slot, ValidatorIndex};
 
 use crate::positions::PositionSet;
 use crate::seats::Seats;
@@ -186,6 +186,11 @@ impl ForkChoice {
     /// Returns the number of PTC seats that voted `payload_present` on `root` and not the opposite.
     pub fn get_ptc_seat_count(&self, root: Root, payload_present: bool) -> usize {
         self.get_seats(root).map_or(0, |seats| seats.count_votes(payload_present))
+    }
+
+    /// Returns the slot of the latest vote of validator `index` that the last head has counted.
+    pub fn get_latest_vote_slot(&self, index: ValidatorIndex) -> Option<Slot> {
+        self.votes.latest.get_vote_slot(index)
     }
 
     /// Returns the sizes of the collections, in constant time.

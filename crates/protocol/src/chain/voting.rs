@@ -112,6 +112,14 @@ impl Chain {
         &*self.tree.spill
     }
 
+    /// See `ForkChoice::get_latest_vote_slot`.
+    pub(crate) fn get_latest_vote_slot(
+        &self,
+        index: cassowary_types::ValidatorIndex,
+    ) -> Option<Slot> {
+        self.fork_choice.get_latest_vote_slot(index)
+    }
+
     /// See `ForkChoice::drop_waiting_votes`.
     pub fn drop_waiting_votes(&mut self, slot: Slot) {
         self.fork_choice.drop_waiting_votes(slot);

@@ -94,6 +94,8 @@ pub struct Duties {
     signer: SignerLink,
     progress: SlotProgress,
     pub(crate) paused_slots: Vec<Range<Slot>>,
+    /// See `ReadinessMachine::is_signing_suspended`. The permit stays, so that duplicates are still detected.
+    pub(crate) is_suspended: bool,
     /// See `Node::set_promised_slots`.
     pub(crate) promised_slots: Range<Slot>,
     /// The slots of the last downtime, until their votes have been signed.
@@ -117,6 +119,7 @@ impl Duties {
             signer: SignerLink::new(chain, keys, start_time)?,
             progress: SlotProgress::default(),
             paused_slots: Vec::new(),
+            is_suspended: false,
             promised_slots: 0..Slot::MAX,
             missed_slots: 0..0,
             detached_slot: None,
@@ -208,7 +211,7 @@ impl Duties {
     /// Withholds signatures until `enable`, for a node that must catch up again.
     pub fn disable(&mut self, chain: &Chain) {
         self.signer.revoke_permit(chain);
-        self.progress.may_sign = false;
+        (self.progress.may_sign, self.is_suspended) = (false, false);
     }
 
     /// Keeps signing although another node runs the same keys, for a test network's equivocators.
@@ -217,7 +220,13 @@ impl Duties {
     }
 
     pub fn get_signing_status(&self) -> SigningStatus {
-        self.signer.get_status()
+        let mut status = self.signer.get_status();
+        // The other nodes of a separate signer still request its duties.
+        if self.is_suspended && !self.has_separate_signer() && status.validator_count > 0 {
+            let reasons = status.reason.into_iter();
+            status = status.stop_all(reasons.fold(NotSigningReason::Isolated, Ord::min));
+        }
+        status
     }
 
     pub fn get_keys(&self) -> &SlashingProtection {
@@ -418,6 +427,7 @@ impl Duties {
     fn begin_slot(&mut self, now: Timestamp) -> bool {
         let slot = self.config.get_slot_at(now);
         if !self.signer.may_sign_slot(slot)
+            || self.is_suspended
             || self.get_key_list().indices.is_empty()
             || self.paused_slots.iter().any(|slots| slots.contains(&slot))
             || now < self.config.get_slot_start(0)

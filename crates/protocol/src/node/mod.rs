@@ -417,6 +417,7 @@ impl Node {
         }
         self.readiness.record.raise_finality_floor(chain.get_finalized())?;
         self.duties.enable(permit, chain)?;
+        self.duties.is_suspended = self.readiness.is_signing_suspended(chain);
         // A time before genesis can be a slow clock's, so it clears no suspicion.
         if has_passed_genesis || evidence.is_accepted {
             self.duties.end_fences(evidence);

@@ -1,13 +1,18 @@
 //! A node that has its answer: its fence and marker, its first report, and the checks that can make it wait again.
 
 use cassowary_storage::{LastCurrent, NodeRecord, ReportFence, SlashingProtection, StorageError};
-use cassowary_types::{PayloadStatus, Slot};
+use cassowary_types::{PayloadStatus, Root, Slot};
 
 use super::evidence::{Evidence, VoteUse, is_evidence};
-use super::fence::{Quorum, get_max_finalized_epoch, get_source_epoch, predict_finalized_epoch};
-use super::limits::{ISOLATION_SLOTS, get_max_clock_offset_slots};
+use super::fence::{
+    Quorum, get_max_finalized_epoch, get_source_epoch, has_unrecorded_vote, predict_finalized_epoch,
+};
+use super::future_chain::iter_seat_counts;
+use super::limits::{
+    ISOLATION_SLOTS, MAX_BLOCK_GAP_SLOTS, get_max_clock_offset_slots, get_recent_slot_count,
+};
 use super::majority::RecentMajority;
-use super::restart::find_base_root;
+use super::restart::{find_base_root, find_supermajority_slot};
 use super::wait::CopyRisk;
 use super::{Phase, Readiness, ReadinessMachine, WaitReason};
 use crate::chain::Chain;
@@ -23,10 +28,26 @@ pub struct Answered {
     /// The votes of the last epoch.
     pub recent_votes: Evidence,
     quorum: Quorum,
-    /// Set while `ReadinessMachine::has_other_rules`.
+    /// Set while `ReadinessMachine::has_other_rules` or `lacks_votes`.
     pub majority: Option<RecentMajority>,
+    /// Whether `recent_votes` have under a quarter of the stake.
+    lacks_votes: bool,
+    /// The first slot in which the validators sign after an isolation.
+    pub resume_slot: Slot,
+    /// The last `find_supermajority_slot`, with the clock's slot and the head for which it holds.
+    supermajority: ((Slot, Root), Option<Slot>),
     /// The last slot in which the operator's consent was looked for, and the quorum's votes were counted.
     polled_slot: Option<Slot>,
+}
+
+impl Answered {
+    /// Returns for how many slots the node has had neither the votes of a quarter of the stake, nor an answer or other
+    /// signatures of a majority.
+    pub fn count_isolated_slots(&self, clock_slot: Slot) -> Slot {
+        let signed_slot = self.majority.as_ref().and_then(RecentMajority::get_signed_slot);
+        let last_slot = self.permit.answer_slot.max(signed_slot.unwrap_or(0));
+        if self.lacks_votes { clock_slot.saturating_sub(last_slot) } else { 0 }
+    }
 }
 
 impl ReadinessMachine {
@@ -41,7 +62,10 @@ impl ReadinessMachine {
         let (config, head) = (chain.get_config(), chain.get_head());
         let last_lost_slot = Some(last_lost_slot).filter(|_| !self.is_launch || start_slot > 0);
         let last_current = self.record.get_last_current();
+        let has_unrecorded_vote = has_unrecorded_vote(chain, keys);
+        let may_have_original = self.clocks.allows_original(config, keys, last_current);
         let needs_fence = has_lost_data
+            || has_unrecorded_vote
             || copy_risk == CopyRisk::Sources
             || last_current.is_some_and(|it| self.clocks.has_jumped(config, it));
         let last_current = last_current.filter(|_| self.record.is_current() && !needs_fence);
@@ -70,6 +94,8 @@ impl ReadinessMachine {
             permit: SigningPermit {
                 last_lost_slot,
                 needs_fence,
+                has_unrecorded_vote,
+                may_have_original,
                 needs_slot_fence: copy_risk == CopyRisk::Slots,
                 first_missed_slot: last_current.map(|last| last.slot),
                 answer_slot: self.get_clock_slot(chain),
@@ -78,6 +104,9 @@ impl ReadinessMachine {
             recent_votes: Evidence::default(),
             quorum: Quorum::new(start_slot),
             majority: None,
+            lacks_votes: false,
+            resume_slot: 0,
+            supermajority: Default::default(),
             polled_slot: None,
         })
     }
@@ -105,7 +134,7 @@ impl ReadinessMachine {
                 phase.quorum.count_votes(chain, pools, keys, clock_slot);
             }
         }
-        if self.has_other_rules {
+        if self.has_other_rules || phase.lacks_votes {
             let majority = phase.majority.get_or_insert_with(|| RecentMajority::new(clock_slot));
             majority.count_presence(chain, &presence);
             if is_new_slot {
@@ -119,9 +148,20 @@ impl ReadinessMachine {
             tracing::warn!("the operator has accepted the keys directory, which lifts its fence");
             self.record.lift_fence()?;
         }
+        let view = (clock_slot, chain.get_head().root);
+        if keys.has_suspect_record() && phase.supermajority.0 != view {
+            let first_slot = (clock_slot + 1).saturating_sub(MAX_BLOCK_GAP_SLOTS);
+            phase.supermajority =
+                (view, find_supermajority_slot(iter_seat_counts(chain), first_slot));
+        }
+        let quorum_source_epoch = phase.quorum.find_source_epoch();
         let evidence = FenceEvidence {
             chain_source_epoch: get_source_epoch(chain, clock_slot),
-            quorum_source_epoch: phase.quorum.find_source_epoch(),
+            quorum_source_epoch,
+            has_unrecorded_vote: awaits_quorum
+                && quorum_source_epoch.is_some()
+                && has_unrecorded_vote(chain, keys),
+            supermajority_slot: phase.supermajority.1,
             is_accepted,
         };
         let permit = phase.permit;
@@ -200,7 +240,7 @@ impl ReadinessMachine {
     ) {
         let clock_slot = self.get_clock_slot(&importer.chain);
         let Phase::Answered(phase) = &mut self.phase else { return };
-        let Answered { permit, recent_votes, .. } = &mut **phase;
+        let recent_votes = &mut phase.recent_votes;
         let first_slot = (clock_slot + 1).saturating_sub(ISOLATION_SLOTS);
         let is_counted = |chain: &Chain, slot, root| is_evidence(chain, 0, slot, root);
         let slots = first_slot..=clock_slot;
@@ -214,8 +254,14 @@ impl ReadinessMachine {
         let voted_slot = recent_votes.find_exact_majority_slot();
         self.clock_drift.voted_slot = self.clock_drift.voted_slot.max(voted_slot);
         let stake = recent_votes.estimate_voting_share();
+        let majority_slot = recent_votes.find_majority_slot();
+        phase.lacks_votes = stake.seen < stake.total / 4;
         let is_isolated =
-            stake.seen < stake.total / 4 && clock_slot >= permit.answer_slot + ISOLATION_SLOTS;
+            phase.lacks_votes && clock_slot >= phase.permit.answer_slot + ISOLATION_SLOTS;
+        if phase.count_isolated_slots(clock_slot) >= ISOLATION_SLOTS && !self.is_evidence_waived {
+            // After a heal, peers first deliver what a copy has signed meanwhile.
+            phase.resume_slot = clock_slot + 1 + get_recent_slot_count(importer.chain.get_config());
+        }
         // A vote under a fast clock locks its validator out until the real time reaches its epoch.
         let max_offset_slots = get_max_clock_offset_slots(importer.chain.get_config());
         let first_timely_slot = clock_slot.saturating_sub(max_offset_slots + 1);
@@ -224,7 +270,7 @@ impl ReadinessMachine {
         let is_ahead_of_peers = !has_timely_peer && sync.has_status_after(0);
         let signed_slot =
             self.clock_drift.signed_slot.filter(|slot| is_ahead_of_peers && *slot < first_slot);
-        let majority_slot = recent_votes.find_majority_slot().or(signed_slot);
+        let majority_slot = majority_slot.or(signed_slot);
         if self.clock_drift.detect_lead(majority_slot, first_timely_slot) && !has_timely_peer {
             tracing::warn!("the clock is ahead of the majority's votes and of every peer");
             self.restart_wait(&importer.chain, keys);

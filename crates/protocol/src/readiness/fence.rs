@@ -49,6 +49,15 @@ pub fn awaits_quorum(keys: &SlashingProtection) -> bool {
     keys.iter_groups().any(|(bounds, _)| bounds.fence_source_epoch > 0 && !bounds.is_suspect)
 }
 
+/// Returns whether fork choice has a vote of one of `keys` that their record lacks. The record was then rolled back, or
+/// a copy of it has run elsewhere.
+pub fn has_unrecorded_vote(chain: &Chain, keys: &SlashingProtection) -> bool {
+    keys.get_keys().iter().any(|key| {
+        let slot = chain.get_latest_vote_slot(key.index);
+        slot.is_some_and(|slot| keys.lacks_vote(key.index, get_epoch(slot)))
+    })
+}
+
 /// The signers since a start that are not suspect and whose heads the node holds.
 #[derive(Debug)]
 pub struct Quorum {

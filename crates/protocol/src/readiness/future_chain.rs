@@ -85,10 +85,18 @@ fn find_signed_slot(chain: &Chain, block: &SignedBeaconBlock) -> Option<Slot> {
 }
 
 /// Yields the stored blocks of the head's chain, newest first.
-pub fn iter_head_blocks(chain: &Chain) -> impl Iterator<Item = Arc<SignedBeaconBlock>> {
+fn iter_head_blocks(chain: &Chain) -> impl Iterator<Item = Arc<SignedBeaconBlock>> {
     let read_block = |root| chain.get_store().read_block(root).ok().flatten();
     std::iter::successors(read_block(chain.get_head().root), move |block| {
         read_block(block.message.parent_root)
+    })
+}
+
+/// Yields the slot and the number of sync seats of each of `iter_head_blocks`.
+pub fn iter_seat_counts(chain: &Chain) -> impl Iterator<Item = (Slot, usize)> {
+    iter_head_blocks(chain).map(|block| {
+        let seats = &block.message.body.sync_aggregate.sync_committee_bits;
+        (block.message.slot, seats.num_set_bits())
     })
 }
 

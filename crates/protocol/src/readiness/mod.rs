@@ -31,7 +31,7 @@ pub(crate) use self::future_chain::{FutureChain, find_majority_block};
 use self::limits::*;
 pub(crate) use self::majority::RecentMajority;
 pub use self::report::{Readiness, StakeShare, WaitReason};
-pub(crate) use self::restart::{Clocks, count_running_seats};
+pub(crate) use self::restart::{Clocks, count_running_seats, find_supermajority_slot};
 use self::wait::{Wait, WaitInputs};
 use crate::chain::Chain;
 use crate::duties::{FenceEvidence, SigningPermit};
@@ -76,6 +76,8 @@ pub(crate) struct ReadinessMachine {
     is_new_node: bool,
     /// Until the wait begins again: whether the process started before genesis, and nothing shows a later time.
     is_launch: bool,
+    /// Whether `Clocks::proves_launch` held at the start.
+    has_launch_proof: bool,
     phase: Phase,
     readiness: Readiness,
     /// The highest slot that the node's records, or a majority's signatures, show to have begun.
@@ -164,6 +166,7 @@ impl ReadinessMachine {
         let mut wait = begin_wait(chain, (&record, &keys), start, proven_slot);
         wait.progress_time = now;
         let machine = Self {
+            has_launch_proof: start.proves_launch(chain.get_config(), &record),
             record,
             signer_quorum_slot: None,
             has_other_rules: false,
@@ -200,6 +203,11 @@ impl ReadinessMachine {
         let Phase::Answered(phase) = &self.phase else { return self.has_other_rules };
         let is_valid = |majority: &RecentMajority| majority.is_valid(self.get_clock_slot(chain));
         self.has_other_rules && !phase.majority.as_ref().is_some_and(is_valid)
+    }
+
+    /// Returns whether the validators must not sign, since a copy of their keys can have replaced this isolated node.
+    pub fn is_signing_suspended(&self, chain: &Chain) -> bool {
+        matches!(&self.phase, Phase::Answered(it) if self.get_clock_slot(chain) < it.resume_slot)
     }
 
     fn awaits_quorum(&self, keys: &SlashingProtection) -> bool {
@@ -289,8 +297,9 @@ impl ReadinessMachine {
                 is_new_node: self.is_new_node,
                 is_evidence_waived: self.is_evidence_waived,
             };
-            // Without a record of every key, only evidence tells a launch from a wiped node on a slow clock.
-            let is_new_network = self.is_launch && keys.has_record_of_all_keys();
+            // Otherwise only an answer tells a launch from a wiped or restored node on a slow clock.
+            let is_new_network =
+                self.is_launch && self.has_launch_proof && keys.has_record_of_all_keys();
             let mut reason =
                 (!is_new_network).then(|| wait.find_reason(chain, pools, sync, &inputs)).flatten();
             // On a slow clock, evidence never arrives while each new block moves the start slot.
@@ -331,6 +340,7 @@ impl ReadinessMachine {
                 reason:
                     WaitReason::ClockBehind { .. }
                     | WaitReason::EarlyBlocks
+                    | WaitReason::LaterPeerClock { .. }
                     | WaitReason::Fence { .. }
                     | WaitReason::MissingBlocks { .. },
                 ..

@@ -5,8 +5,8 @@ use cassowary_types::p2p::{NetworkCommand, Topic};
 use cassowary_types::{Slot, ValidatorIndex};
 
 use super::fence::{get_head_justified_epoch, get_source_epoch};
-use super::limits::get_first_recent_slot;
-use super::{Answered, ReadinessMachine};
+use super::limits::{ISOLATION_SLOTS, get_first_recent_slot};
+use super::{Answered, Phase, ReadinessMachine};
 use crate::chain::Chain;
 use crate::import::{Context, Importer};
 use crate::signer::{NominationRequest, PresenceRequest, SignRequest};
@@ -39,8 +39,13 @@ impl ReadinessMachine {
         let own_digest = self.exchange_digests(context.commands);
         let (chain, pool) = (&mut importer.chain, &mut importer.pools.presence);
         let (slot, mut requests) = (chain.get_config().get_slot_at(context.now), Vec::new());
-        let is_waiting =
-            !self.has_answer() || self.awaits_quorum(keys) || self.awaits_majority(chain);
+        let needs_presence = match &self.phase {
+            Phase::Waiting(_) => true,
+            Phase::Answered(phase) => {
+                !validators.is_empty() && phase.count_isolated_slots(slot) >= ISOLATION_SLOTS / 2
+            }
+        };
+        let is_waiting = needs_presence || self.awaits_quorum(keys) || self.awaits_majority(chain);
         if is_waiting && pool.add_request(slot) {
             let body = PresenceMessage::Request(slot).to_gossip_bytes().into();
             context.commands.push(NetworkCommand::Publish { topic: Topic::Aggregate, body });

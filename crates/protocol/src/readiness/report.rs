@@ -44,6 +44,8 @@ pub enum WaitReason {
     ClockBehind { slot: Slot },
     /// The clock differs from every peer's. `offset_slots` is its lead on the nearest one.
     ClockMismatch { offset_slots: i64 },
+    /// A peer's clock shows `slot`, and too little stake besides the node's own has confirmed the node's time.
+    LaterPeerClock { slot: Slot },
     /// More than half of the stake has not yet signed blocks that the node holds.
     Evidence,
     /// The evidence has no votes of others, so peers get time to deliver a better chain.
@@ -87,7 +89,7 @@ impl WaitReason {
             Self::TrustExpired { .. } => "trust_expired",
             Self::ClockBehind { .. } | Self::EarlyBlocks => "clock_behind",
             Self::Evidence => "evidence",
-            Self::ClockMismatch { .. } => "clock_mismatch",
+            Self::ClockMismatch { .. } | Self::LaterPeerClock { .. } => "clock_mismatch",
             Self::PeerSearch => "peer_search",
             Self::FinalityFloor(_) | Self::UnprovenFloor(_) => "finality_floor",
             Self::NewBlock => "new_block",
@@ -130,6 +132,12 @@ impl fmt::Display for WaitReason {
                     "the system clock differs from every peer's, by {offset_slots:+} slots; {SLOT_TIMES_HINT}"
                 )
             }
+            Self::LaterPeerClock { slot } => write!(
+                formatter,
+                "a peer's clock is already in slot {slot}, and this node can have lost signatures and reports \
+                 up to then; if the system clock is right, correct that peer, bring back two thirds of the \
+                 stake, or restart with --waive-evidence"
+            ),
             Self::NewBlock => write!(formatter, "waiting for a block of the start slot or later"),
             Self::Fence { epoch, head_slot } => write!(
                 formatter,
@@ -172,8 +180,8 @@ pub enum Readiness {
         stake: StakeShare,
     },
     Current,
-    /// The node reports heads and signs, but less than a quarter of the stake has signed for an
-    /// epoch. Health reports syncing.
+    /// The node reports heads, but less than a quarter of the stake has voted for an epoch. Its validators sign only
+    /// beside the presence of a majority. Health reports syncing.
     Isolated {
         stake: StakeShare,
     },

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use cassowary_storage::LastCurrent;
+use cassowary_storage::{LastCurrent, NodeRecord, SlashingProtection};
+use cassowary_types::constants::{SLOTS_PER_EPOCH, SYNC_COMMITTEE_SIZE};
 use cassowary_types::{
     Epoch, Head, NetworkConfig, Root, Slot, Timestamp, get_epoch, get_start_slot,
 };
@@ -88,6 +89,25 @@ impl Clocks {
         config.get_slot_at(self.extrapolate_time(last))
     }
 
+    /// Returns whether a marker of `record` shows that the network has not started, whatever the system clock says.
+    pub fn proves_launch(self, config: &NetworkConfig, record: &NodeRecord) -> bool {
+        match record.get_last_current().or(record.get_creation_clocks()) {
+            Some(last) => self.extrapolate_time(last) < config.get_slot_start(0),
+            None => record.is_current(),
+        }
+    }
+
+    /// Returns false if `keys` were restored in place, within an epoch of the marker's `last`. Their original has then stopped.
+    pub fn allows_original(
+        self,
+        config: &NetworkConfig,
+        keys: &SlashingProtection,
+        last: Option<LastCurrent>,
+    ) -> bool {
+        !keys.has_replaced_record()
+            || last.is_none_or(|it| self.get_later_slot(config, it) >= it.slot + SLOTS_PER_EPOCH)
+    }
+
     /// Returns the later slot of the two clocks, if both put `last` in the recent slots.
     pub fn find_quick_start_slot(self, config: &NetworkConfig, last: LastCurrent) -> Option<Slot> {
         let (clock_slot, slot) =
@@ -112,6 +132,16 @@ pub fn count_running_seats(
     let first_slot = start_slot.saturating_sub(MAX_BLOCK_GAP_SLOTS).max(last.slot + 2);
     let blocks = blocks.into_iter().take_while(|(slot, _)| *slot >= first_slot);
     blocks.take(MAX_BLOCK_GAP_SLOTS as usize).map(|(_, seat_count)| seat_count).max().unwrap_or(0)
+}
+
+/// Returns the slot of the newest of `blocks`, as in `count_running_seats`, that has over two thirds of the sync
+/// seats and is not before `first_slot`.
+pub fn find_supermajority_slot(
+    blocks: impl IntoIterator<Item = (Slot, usize)>,
+    first_slot: Slot,
+) -> Option<Slot> {
+    let mut blocks = blocks.into_iter().take_while(|(slot, _)| *slot >= first_slot);
+    blocks.find(|(_, seat_count)| 3 * seat_count > 2 * SYNC_COMMITTEE_SIZE).map(|(slot, _)| slot)
 }
 
 /// Returns the `LastCurrent::base_root` of the head.

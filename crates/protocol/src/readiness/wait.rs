@@ -2,14 +2,16 @@
 
 use cassowary_storage::{LastCurrent, SlashingProtection, get_max_source_epoch};
 use cassowary_types::constants::SYNC_COMMITTEE_SIZE;
-use cassowary_types::{Checkpoint, Root, Slot, Timestamp};
+use cassowary_types::{Checkpoint, Root, Slot, Timestamp, get_epoch, get_start_slot};
 
 use super::challenge::{Challenge, ChallengeRelay};
 use super::evidence::{Evidence, VoteUse, is_evidence};
 use super::fence::{get_head_justified_epoch, get_max_finalized_epoch, predict_finalized_epoch};
-use super::future_chain::iter_head_blocks;
+use super::future_chain::iter_seat_counts;
 use super::limits::*;
-use super::restart::{Clocks, count_running_seats, has_last_head, is_data_old};
+use super::restart::{
+    Clocks, count_running_seats, find_supermajority_slot, has_last_head, is_data_old,
+};
 use super::{StakeShare, WaitReason};
 use crate::chain::Chain;
 use crate::sync::Sync;
@@ -33,6 +35,11 @@ fn measure_progress(chain: &Chain, start_slot: Slot) -> [Slot; 2] {
         let block = chain.get_ancestor(root, start_slot).and_then(|root| chain.get_block(root));
         block.map_or(start_slot, |block| block.header.slot)
     })
+}
+
+/// Returns the stake of `foreign` validators that confirms what a node cannot know by itself.
+fn get_confirmation_stake(stake: StakeShare, foreign: StakeShare) -> u64 {
+    (stake.total / 3).min(foreign.total / 2)
 }
 
 pub struct WaitInputs<'a> {
@@ -165,20 +172,25 @@ impl Wait {
         let Some(last) = self.last_current else { return true };
         let stake = self.get_stake();
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
-        let blocks = iter_head_blocks(chain).map(|block| {
-            let seats = &block.message.body.sync_aggregate.sync_committee_bits;
-            (block.message.slot, seats.num_set_bits())
-        });
-        let seat_count = count_running_seats(blocks, last, self.start_slot);
+        let seat_count = count_running_seats(iter_seat_counts(chain), last, self.start_slot);
         let running_stake = stake.total / SYNC_COMMITTEE_SIZE as u64 * seat_count as u64;
-        let threshold = (stake.total / 3).min(foreign.total / 2);
-        // Beside a side with over a third of the stake, no other can have justified without the copy.
-        let was_stalled = get_head_justified_epoch(chain) < get_max_source_epoch(last.slot)
-            && stake.total - foreign.total + running_stake > stake.total / 3;
-        !self.start_clocks.allows_higher_source(chain.get_config(), last, was_stalled)
+        let threshold = get_confirmation_stake(stake, foreign);
+        let allows_higher_source = |was_stalled| {
+            self.start_clocks.allows_higher_source(chain.get_config(), last, was_stalled)
+        };
+        // Another side justifies only with votes of a side that has over a third of the stake. It has those from
+        // before a partition, so two thirds must not have been connected since before the copy's lowest source.
+        let was_stalled = || {
+            let first_slot = get_start_slot(get_epoch(last.slot).saturating_sub(2));
+            get_head_justified_epoch(chain) < get_max_source_epoch(last.slot)
+                && stake.total - foreign.total + running_stake > stake.total / 3
+                && find_supermajority_slot(iter_seat_counts(chain), first_slot).is_none()
+        };
+        !allows_higher_source(false)
             || foreign.total == 0
             || running_stake > threshold
             || (stake.is_quorum() && foreign.seen > threshold)
+            || (!allows_higher_source(true) && was_stalled())
     }
 
     /// Returns whether a node with a majority's signatures still waits for those that confirm its expired marker.
@@ -192,6 +204,31 @@ impl Wait {
         self.majority_time = Some(majority_time);
         let timeout = config.get_slot_duration() * get_recent_slot_count(config) as u32;
         now < majority_time.max(self.progress_time) + timeout
+    }
+
+    /// Returns the slot of a peer's later clock, unless the fence does not rest on the node's own, or the signers are a
+    /// quorum with other validators. A network resumes only with a quorum, so a false claim does not delay it.
+    fn find_later_clock_slot(
+        &self,
+        chain: &Chain,
+        sync: &Sync,
+        inputs: &WaitInputs,
+    ) -> Option<Slot> {
+        let (keys, stake) = (inputs.keys, self.get_stake());
+        let is_current = inputs.is_record_current && (keys.is_empty() || keys.is_current());
+        let clock_slot = chain.get_config().get_slot_at(inputs.clocks.system_time);
+        let slot = sync.find_highest_clock_slot();
+        if slot <= clock_slot + MAX_UNPROVEN_LAG_SLOTS
+            || is_current
+            || inputs.is_new_node
+            || inputs.is_evidence_waived
+        {
+            return None;
+        }
+        let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
+        let is_confirmed =
+            stake.is_quorum() && foreign.seen > get_confirmation_stake(stake, foreign);
+        (!is_confirmed).then_some(slot)
     }
 
     pub fn get_stake(&self) -> StakeShare {
@@ -292,6 +329,12 @@ impl Wait {
             if seen <= total / 2 && majority_slot.is_none() && needs_evidence {
                 self.evidence_time = None;
                 return Some(WaitReason::Evidence);
+            }
+            if majority_slot.is_none()
+                && let Some(slot) = self.find_later_clock_slot(chain, sync, inputs)
+            {
+                self.evidence_time = None;
+                return Some(WaitReason::LaterPeerClock { slot });
             }
             if self.evidence_time.is_none() && self.awaits_confirmation(chain, inputs) {
                 return Some(WaitReason::PeerSearch);

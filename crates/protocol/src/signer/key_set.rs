@@ -43,9 +43,7 @@ impl KeyOrigins {
             let origin = Origin::Import { slot: 0, has_history: state == KeyState::Imported };
             keys.iter_keys_in_state(state).map(move |key| (key, origin))
         });
-        let is_record_suspect =
-            keys.iter_groups().any(|(it, _)| it.state == KeyState::Active && it.is_suspect);
-        Self { imports: imports.collect(), is_record_suspect }
+        Self { imports: imports.collect(), is_record_suspect: keys.has_suspect_record() }
     }
 
     fn get_origin(&self, key: &PublicKey) -> Origin {

@@ -4,6 +4,7 @@
 //! the validators' messages seen on the network.
 
 mod client;
+mod copy_wait;
 mod duplicates;
 mod key_set;
 mod messages;
@@ -26,6 +27,7 @@ use cassowary_types::{
 
 pub(crate) use self::client::SignerClient;
 pub use self::client::SignerEvent;
+use self::copy_wait::CopyWait;
 use self::duplicates::DuplicateDetector;
 use self::key_set::KeyOrigins;
 pub use self::messages::*;
@@ -54,6 +56,10 @@ pub struct SigningPermit {
     pub needs_fence: bool,
     /// Whether a copy of the record can have signed up to `last_lost_slot`, although with no higher source.
     pub needs_slot_fence: bool,
+    /// Whether the chain has a vote of the keys that their record lacks.
+    pub has_unrecorded_vote: bool,
+    /// False if the record has replaced one that has just been in use on this machine.
+    pub may_have_original: bool,
     /// The first slot whose votes the downtime can have prevented, if the marker shows it.
     pub first_missed_slot: Option<Slot>,
     /// The clock's slot at the answer.
@@ -67,6 +73,10 @@ pub struct FenceEvidence {
     pub chain_source_epoch: Epoch,
     /// The highest source that two thirds of the stake name, none of it suspect.
     pub quorum_source_epoch: Option<Epoch>,
+    /// Like `SigningPermit::has_unrecorded_vote`, for the chains of that quorum.
+    pub has_unrecorded_vote: bool,
+    /// The slot of the newest recent block with over two thirds of the sync seats.
+    pub supermajority_slot: Option<Slot>,
     /// Whether the operator has just run `keys accept-copy`.
     pub is_accepted: bool,
 }
@@ -82,6 +92,9 @@ pub struct Signer {
     keys: SlashingProtection,
     key_list: Arc<KeyList>,
     origins: KeyOrigins,
+    /// Whether the record was suspect at the start, or has since proved to lack signatures and had no marker.
+    may_be_copy: bool,
+    copy_wait: Option<CopyWait>,
     detector: DuplicateDetector,
     outbox: Outbox,
     recent_votes: RecentVotes,
@@ -105,6 +118,8 @@ impl Signer {
             config,
             key_list: Arc::new(KeyList::new(&keys)),
             origins: KeyOrigins::new(&keys),
+            may_be_copy: keys.has_suspect_record(),
+            copy_wait: None,
             keys,
             detector,
             outbox: Outbox::default(),
@@ -147,10 +162,16 @@ impl Signer {
 
     /// Allows signing as far as the keys' fence does, and records that fence. Call it once for each answer.
     pub fn grant_permit(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
+        self.permit = None;
+        if permit.has_unrecorded_vote {
+            self.handle_unrecorded_signature();
+        }
         self.permit = Some(permit);
         if self.keys.is_empty() {
             return Ok(());
         }
+        self.may_be_copy &= self.keys.has_suspect_record();
+        self.copy_wait = CopyWait::begin_wait(permit).filter(|_| self.may_be_copy);
         self.keys.expire_histories(get_epoch(permit.answer_slot));
         // Under a slow clock, the previous process looks like a duplicate. After a correction the node
         // therefore observes those keys again, as after a restart.
@@ -162,6 +183,15 @@ impl Signer {
         self.keys.observe_keys(&[KeyState::Imported], permit.last_lost_slot, next_epoch);
         self.update_key_list();
         self.commit_fence(permit)
+    }
+
+    /// The record was rolled back, or a copy of it has run elsewhere. No quorum can tell what else it lacks.
+    fn handle_unrecorded_signature(&mut self) {
+        if self.permit.is_some() {
+            return self.keys.mark_fenced_keys_suspect();
+        }
+        self.may_be_copy |= self.keys.is_unverified();
+        self.keys.mark_record_suspect();
     }
 
     fn commit_fence(&mut self, permit: SigningPermit) -> Result<(), StorageError> {
@@ -185,7 +215,15 @@ impl Signer {
 
     /// Call it only under a permit.
     pub fn end_fences(&mut self, evidence: FenceEvidence) {
-        let FenceEvidence { chain_source_epoch, quorum_source_epoch, is_accepted } = evidence;
+        if evidence.has_unrecorded_vote {
+            self.handle_unrecorded_signature();
+        }
+        self.copy_wait.take_if(|wait| !wait.apply_evidence(evidence));
+        // The keys stay suspect, so that the wait outlasts a restart.
+        if self.copy_wait.is_some() {
+            return;
+        }
+        let FenceEvidence { chain_source_epoch, quorum_source_epoch, is_accepted, .. } = evidence;
         let has_ended = self.keys.end_fences(|bounds| {
             if is_accepted || chain_source_epoch >= bounds.fence_source_epoch {
                 Some(chain_source_epoch)
@@ -245,6 +283,9 @@ impl Signer {
                 bounds.may_sign() && !is_unclaimed
             });
             if let DutyMessage::Vote(data) = message {
+                if signers.iter().any(|index| self.keys.lacks_vote(*index, data.target.epoch)) {
+                    self.handle_unrecorded_signature();
+                }
                 self.keys.add_seen_votes(&data, &signers);
             }
         }
@@ -253,6 +294,7 @@ impl Signer {
     /// Takes the clock's `slot`. Call it after `observe_signatures`, and before signing.
     pub fn advance_to_slot(&mut self, slot: Slot) {
         self.outbox.remove_expired(slot);
+        self.copy_wait.take_if(|wait| slot >= wait.get_end_slot());
         if let Some(permit) = self.permit {
             self.stop_duplicates(permit, slot);
             let last_lost_slot = Some(slot + MAX_CLOCK_LEAD_SLOTS);
@@ -264,7 +306,8 @@ impl Signer {
 
     /// Returns the first slot that neither the fence nor another process's last signature excludes.
     fn get_first_signing_slot(&self) -> Slot {
-        self.keys.get_first_unfenced_slot().max(self.detector.quiet_end_slot)
+        let copy_end_slot = self.copy_wait.as_ref().map_or(0, CopyWait::get_end_slot);
+        self.keys.get_first_unfenced_slot().max(self.detector.quiet_end_slot).max(copy_end_slot)
     }
 
     pub fn may_sign_slot(&self, slot: Slot) -> bool {
@@ -290,6 +333,9 @@ impl Signer {
             }
             KeyState::Removed | KeyState::Added | KeyState::Imported | KeyState::Observed => {
                 NotSigningReason::NoSigningRecord { resume_epoch }
+            }
+            _ if let Some(wait) = &self.copy_wait => {
+                NotSigningReason::CopiedRecord { resume_epoch: wait.resume_epoch }
             }
             _ if epoch < first_vote_epoch => {
                 NotSigningReason::StartEpoch { resume_epoch: first_vote_epoch }

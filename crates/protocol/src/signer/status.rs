@@ -67,6 +67,11 @@ pub enum NotSigningReason {
     )]
     Fence { source_epoch: Epoch },
     #[error(
+        "under a quarter of the stake has voted for an epoch, so a copy of the keys can have replaced this node; \
+         signing resumes once it reaches the network"
+    )]
+    Isolated,
+    #[error(
         "the keys are new here, or have no signing record; signing resumes in epoch {resume_epoch}"
     )]
     NoSigningRecord { resume_epoch: Epoch },
@@ -80,6 +85,11 @@ pub enum NotSigningReason {
          chain have justified epoch {source_epoch} or a later one, which a checkpoint alone does not"
     )]
     SourceTooLow { source_epoch: Epoch },
+    #[error(
+        "the keys directory is a copy, whose original may still sign; signing resumes in epoch {resume_epoch}, or \
+         after `cassowary keys accept-copy` if the original has stopped"
+    )]
+    CopiedRecord { resume_epoch: Epoch },
     #[error(
         "an earlier process may have voted in this epoch; votes resume in epoch {resume_epoch}"
     )]
@@ -107,6 +117,8 @@ impl NotSigningReason {
             Self::Exported => "exported",
             Self::NodeNotCurrent => "node_not_current",
             Self::NoSigningRecord { .. } => "no_signing_record",
+            Self::Isolated => "isolated",
+            Self::CopiedRecord { .. } => "copied_record",
             Self::FutureTarget { .. } => "future_target",
             Self::SourceTooLow { .. } => "source_too_low",
             Self::StartEpoch { .. } => "start_epoch",

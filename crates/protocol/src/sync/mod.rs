@@ -170,6 +170,10 @@ impl Sync {
         self.claims.values().any(|claims| claims.get_clock_slot() > last_slot)
     }
 
+    pub fn find_highest_clock_slot(&self) -> Slot {
+        self.claims.values().map(PeerClaims::get_clock_slot).max().unwrap_or(0)
+    }
+
     pub fn find_highest_finalized_epoch(&self) -> Epoch {
         self.claims.values().map(PeerClaims::get_finalized_epoch).max().unwrap_or(0)
     }

@@ -147,6 +147,40 @@ pub fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
     assert!(get_first_report(&network, 0).0 >= 13);
 }
 
+/// The last two hosts have no validators. One shares the slow clock of the others, and one has the right time.
+#[test]
+fn restored_majority_on_a_slow_clock_waits_beside_one_peer_with_a_later_clock() {
+    for stake_percentages in [[100, 0, 0, 0, 0], [30, 30, 40, 0, 0]] {
+        let mut network = Network::new(&stake_percentages);
+        network.run_slots(10);
+        let backups = [0, 1].map(|index| network.create_backup(index));
+        network.hosts[3..].iter_mut().for_each(|host| host.side = 1);
+        network.run_slots(20);
+        network.hosts[3].clock_offset_slots = -20;
+        for (index, backup) in backups.into_iter().enumerate() {
+            (network.hosts[index].side, network.hosts[index].clock_offset_slots) = (1, -20);
+            network.reboot_node(index, backup);
+        }
+        network.run_slots(16);
+        assert_silent(&network, 0, "clock_mismatch");
+        network.hosts.iter_mut().for_each(|host| (host.side, host.clock_offset_slots) = (0, 0));
+        network.run_slots(40);
+        assert!(has_voted(&network, 0));
+    }
+}
+
+#[test]
+fn peer_that_claims_a_later_time_does_not_stop_a_quorum_after_a_power_loss() {
+    let mut network = Network::new(&[35, 35, 30, 0]);
+    network.run_slots(140);
+    (0..3).for_each(|index| network.stop_node(index));
+    network.hosts[3].claimed_clock_slot = Some(9000);
+    network.run_slots(40);
+    (0..2).for_each(|index| network.reboot_node(index, network.create_backup(index)));
+    network.run_slots(20);
+    assert!(has_voted(&network, 0) && has_voted(&network, 1));
+}
+
 #[test]
 fn peer_that_claims_a_later_time_does_not_delay_a_restart_without_a_reboot() {
     for claimed_slots in [0, 3, 900] {

@@ -95,3 +95,74 @@ fn stopped_duplicate_signs_no_presence() {
     network.run_slots(10);
     crate::assert_silent(&network, 1, "evidence");
 }
+
+fn get_reason_name(network: &Network, index: usize) -> Option<&'static str> {
+    network.get_node(index).get_signing_status().reason.map(|reason| reason.get_name())
+}
+
+fn assert_no_slashable_votes(network: &Network, hosts: [usize; 2]) {
+    for (data, signers) in &network.hosts[hosts[0]].votes {
+        for (other, other_signers) in &network.hosts[hosts[1]].votes {
+            let is_conflict = data.is_slashable_with(other) || other.is_slashable_with(data);
+            assert!(
+                !is_conflict || signers.iter().all(|index| !other_signers.contains(index)),
+                "{data:?} is slashable with {other:?}"
+            );
+        }
+    }
+}
+
+/// A snapshot shows its origin only by the votes that the original has cast since.
+#[test]
+fn copy_signs_only_after_its_cut_off_original_has_stopped() {
+    for is_snapshot in [false, true] {
+        let mut network = Network::new(&[15, 85, 0]);
+        network.run_slots(110);
+        let directories =
+            if is_snapshot { network.create_backup(0) } else { network.copy_directories(0) };
+        network.run_slots(10);
+        (network.hosts[0].side, network.hosts[2].keys) = (1, network.hosts[0].keys.clone());
+        // The file copy replaces the directories of a follower, whose markers stay.
+        network.hosts[2].boot_count += u8::from(is_snapshot);
+        network.restore_node(2, directories);
+        network.run_slots(20);
+        // A restart must not end the wait.
+        network.start_node(2);
+        network.run_slots(100);
+        assert_no_slashable_votes(&network, [0, 2]);
+        assert!(has_voted(&network, 2));
+        assert_eq!(get_reason_name(&network, 0), Some("isolated"));
+
+        network.hosts[0].side = 0;
+        network.run_slots(64);
+        assert_no_slashable_votes(&network, [0, 2]);
+        assert_eq!(count_duplicates(&network, 0), network.hosts[0].keys.len());
+        assert_eq!(get_reason_name(&network, 2), None);
+    }
+}
+
+#[test]
+fn copy_that_the_network_needs_for_finality_signs_from_the_next_epoch() {
+    let mut network = Network::new(&[45, 55, 0]);
+    network.stop_node(2);
+    network.run_slots(130);
+    network.stop_node(0);
+    network.hosts[2].keys = network.hosts[0].keys.clone();
+    network.reboot_node(2, network.copy_directories(0));
+    network.run_slots(32);
+    assert!(has_voted(&network, 2));
+}
+
+#[test]
+fn isolated_sides_resume_signing_on_presence_after_a_heal() {
+    let mut network = Network::new(&[10; 10]);
+    network.run_slots(5);
+    (0..10).for_each(|index| network.hosts[index].side = index as u8);
+    network.run_slots(70);
+    assert!((0..10).all(|index| get_reason_name(&network, index) == Some("isolated")));
+    network.hosts.iter_mut().for_each(|host| host.side = 0);
+    network.run_slots(12);
+    assert!((0..10).all(|index| get_reason_name(&network, index).is_none()));
+    network.run_slots(110);
+    assert!(crate::get_finalized_epoch(&network, 0) > 0);
+}

@@ -85,6 +85,29 @@ fn quorum_repairs_the_source_of_a_rollback_without_a_trace() {
     assert!(has_voted(&network, 0) && get_first_report(&network, 0).1 >= 5);
 }
 
+/// Host 2 is cut off soon after the snapshot of host 0, so it has later votes of that host, but not its last source.
+/// The harness fails on a surround vote.
+#[test]
+fn quorum_releases_no_record_that_lacks_a_vote_of_its_keys() {
+    for outage_slots in [0, 200] {
+        let mut network = Network::new(&[40, 30, 30]);
+        network.run_slots(100);
+        let backup = network.create_backup(0);
+        network.run_slots(3);
+        network.hosts[2].side = 1;
+        network.run_slots(67);
+        (0..2).for_each(|index| network.stop_node(index));
+        network.run_slots(outage_slots);
+        network.hosts[0].side = 1;
+        network.reboot_node(0, backup);
+        for _ in 0..2 {
+            network.run_slots(40);
+            assert_keys_are_fenced(&network, 0);
+            reboot_with_own_directories(&mut network, 0);
+        }
+    }
+}
+
 /// Three of four nodes share a file system whose snapshot keeps the identity of its files.
 #[test]
 fn snapshot_of_most_stake_reverts_no_finality_with_or_without_a_reboot() {

@@ -249,3 +249,26 @@ fn late_majority_joins_a_running_minority_once_it_is_accepted() {
         assert_launch_finalizes(&mut network, 200);
     }
 }
+
+/// The harness fails on a vote that conflicts with a lost one.
+#[test]
+fn unused_backup_on_a_clock_before_genesis_neither_reports_nor_signs() {
+    let mut network = Network::before_genesis(&[25, 75]);
+    let backup = network.create_backup(0);
+    network.run_slots(140);
+    (network.hosts[0].side, network.hosts[0].clock_offset_slots) = (1, -150);
+    network.reboot_node(0, backup);
+    network.run_slots(30);
+    assert_silent(&network, 0, "evidence");
+}
+
+#[test]
+fn launch_without_markers_has_no_fence_and_finalizes_on_time() {
+    let mut network = Network::before_genesis(&[25; 4]);
+    (0..4).for_each(|index| network.reboot_node(index, network.copy_directories(index)));
+    network.run_slots(130);
+    for index in 0..4 {
+        assert!(network.hosts[index].votes[0].0.slot <= 4);
+        assert_eq!(get_finalized_epoch(&network, index), 2);
+    }
+}

@@ -1,5 +1,5 @@
-//! The limits of `docs/promises.md`. Each test makes two runs that give a node identical inputs. The node must
-//! continue in the first, and the same behaviour breaks a promise in the second.
+//! The limits of `docs/promises.md`. Each test makes two runs that give a node identical inputs. A wait in the
+//! first would break a promise, which its journal entry names, and going on breaks another in the second.
 
 use cassowary_storage::KeyStore;
 
@@ -43,10 +43,11 @@ fn resumed_snapshot_of_the_memory_equals_an_earlier_partition() {
     assert!(get_first_report(&resumed, 0).0 < 50);
 }
 
+/// The original cannot stop, since it has a majority. The copy cannot wait, since finality needs it.
 #[test]
-fn copy_beside_a_cut_off_original_equals_a_move() {
+fn copy_beside_a_cut_off_majority_equals_a_move() {
     let [moved, copied] = [false, true].map(|is_original_running| {
-        let mut network = Network::new(&[25, 75, 0]);
+        let mut network = Network::new(&[60, 40, 0]);
         network.run_slots(20);
         network.hosts[0].side = 1;
         let directories = network.copy_directories(0);
@@ -55,7 +56,7 @@ fn copy_beside_a_cut_off_original_equals_a_move() {
         }
         network.hosts[2].keys = network.hosts[0].keys.clone();
         start_recording(&mut network, 2, directories);
-        network.run_slots(20);
+        network.run_slots(40);
         network
     });
     assert_equal_inputs((&moved, 2), (&copied, 2));
@@ -114,22 +115,26 @@ fn snapshot_without_a_holder_in_its_quorum_equals_a_power_loss() {
     );
 }
 
+/// The node's own keys are its answer, and no peer shows it the time.
 #[test]
-fn unused_backup_on_a_clock_before_genesis_equals_a_launch() {
-    let [launched, restored] = [0, 140].map(|age_slots| {
-        let mut network = Network::before_genesis(&[25, 75]);
+fn restored_majority_without_peers_on_a_slow_clock_equals_a_reboot_at_the_earlier_time() {
+    let [(rebooted, _), (restored, lost_votes)] = [0, 40].map(|age_slots| {
+        let mut network = Network::new(&[100]);
+        network.run_slots(10);
         let backup = network.create_backup(0);
         network.run_slots(age_slots);
         network.stop_node(0);
         let host = &mut network.hosts[0];
-        (host.side, host.boot_count, host.clock_offset_slots) = (1, 1, -10 - age_slots as i64);
+        (host.boot_count, host.clock_offset_slots) = (1, -(age_slots as i64));
+        let lost_votes = std::mem::take(&mut host.votes);
         start_recording(&mut network, 0, backup);
-        network.run_slots(2);
-        network
+        network.run_slots(8);
+        (network, lost_votes)
     });
-    assert_equal_inputs((&launched, 0), (&restored, 0));
-    assert_eq!([&launched, &restored].map(|network| get_first_report(network, 0)), [(0, 0); 2]);
-    assert_eq!(get_finalized_epoch(&restored, 1), 2);
+    assert_equal_inputs((&rebooted, 0), (&restored, 0));
+    assert!(has_voted(&rebooted, 0));
+    let (data, _) = &restored.hosts[0].votes[0];
+    assert!(lost_votes.iter().any(|it| data.is_slashable_with(&it.0)));
 }
 
 /// Release 0.5.3 signs nothing that depends on a message of the starting node.
@@ -203,7 +208,7 @@ fn fast_clock_of_the_majority_equals_slow_clocks_of_the_rest() {
 fn majority_relayed_late_by_all_peers_equals_a_fast_clock() {
     select_version_1();
     let [relayed, fast] = [false, true].map(|is_clock_fast| {
-        let mut network = Network::before_genesis(&[85, 15, 0]);
+        let mut network = Network::before_genesis(&[72, 28, 0]);
         network.hosts.iter_mut().for_each(|host| host.is_boot_clock_offset = true);
         network.hosts[0].clock_offset_slots = -100;
         // Its own fork would enter the peer's blocks.
@@ -212,8 +217,10 @@ fn majority_relayed_late_by_all_peers_equals_a_fast_clock() {
         (network.hosts[2].side, network.hosts[2].keys) = (2, network.hosts[0].keys.clone());
         let directories = Directories::default();
         let keys = network.hosts[2].keys.clone();
-        KeyStore::create(&*directories.keys, &network.config, keys, 0).unwrap();
         network.hosts[2].markers = Default::default();
+        let machine = network.hosts[2].get_machine();
+        KeyStore::create_on_machine(&*directories.keys, &network.config, keys, 0, &machine)
+            .unwrap();
         network.restore_node(2, directories);
         if is_clock_fast {
             network.stop_node(2);

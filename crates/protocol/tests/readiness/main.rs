@@ -359,7 +359,7 @@ fn floor_is_not_reached_on_a_branch_that_has_not_justified_it() {
 }
 
 #[test]
-fn under_a_quarter_of_the_stake_for_an_epoch_is_isolated_but_keeps_signing() {
+fn under_a_quarter_of_the_stake_for_an_epoch_is_isolated_and_reports_without_signing() {
     let mut network = Network::new(&[15, 30, 55]);
     network.run_slots(5);
     (0..3).for_each(|index| network.hosts[index].side = index as u8);
@@ -369,10 +369,12 @@ fn under_a_quarter_of_the_stake_for_an_epoch_is_isolated_but_keeps_signing() {
     network.hosts[0].published.clear();
     network.run_slots(8);
     assert_eq!([0, 1, 2].map(|it| network.get_state_name(it)), ["isolated", "current", "current"]);
-    assert!(has_voted(&network, 0) && network.get_node(0).get_snapshot().is_some());
+    assert!(!has_voted(&network, 0) && network.get_node(0).get_snapshot().is_some());
     network.hosts[0].side = 2;
     network.run_slots(1);
     assert_eq!(network.get_state_name(0), "current");
+    network.run_slots(6);
+    assert!(has_voted(&network, 0));
 }
 
 #[test]

@@ -108,6 +108,13 @@ pub struct Host {
 }
 
 impl Host {
+    pub fn get_machine(&self) -> Machine {
+        Machine {
+            boot_clock: self.boot_clock.clone(),
+            marker_directory: Some(self.markers.clone()),
+        }
+    }
+
     fn serves_slot(&self, slot: Slot) -> bool {
         slot >= self.first_served_slot && !self.unserved_slots.contains(&slot)
     }
@@ -219,7 +226,8 @@ impl Network {
             hosts[host].keys.push(ValidatorKey { index, secret_key });
         }
         for host in &hosts {
-            KeyStore::create(&*host.directories.keys, &config, host.keys.clone(), 0).unwrap();
+            let (disk, machine) = (&*host.directories.keys, host.get_machine());
+            KeyStore::create_on_machine(disk, &config, host.keys.clone(), 0, &machine).unwrap();
         }
         let (time, (events, requests)) = (config.get_slot_start(0) - STEP, Default::default());
         let mut network = Self {
@@ -305,10 +313,7 @@ impl Network {
         if store.get_finalized().is_none() {
             store.initialize(self.builder.get_anchor()).unwrap();
         }
-        let machine = Machine {
-            boot_clock: host.boot_clock.clone(),
-            marker_directory: Some(host.markers.clone()),
-        };
+        let machine = host.get_machine();
         let keys = host.keys.iter().cloned().map(Into::into);
         let keys =
             Vec::from_iter(keys.chain(host.deposited_keys.iter().map(|it| (None, it.clone()))));

@@ -156,3 +156,36 @@ fn replaced_signing_record_alone_also_fences_the_reports() {
     network.run_slots(10);
     assert_silent(&network, 0, "fence");
 }
+
+/// Host 1 has seen the copy vote, and was cut off before that copy justified and finalized further epochs alone.
+#[test]
+fn original_that_is_its_own_quorum_is_silent_beside_a_peer_with_a_vote_of_its_copy() {
+    let mut network = Network::new(&[100, 0, 0]);
+    network.run_slots(88);
+    move_host(&mut network, 0, 2);
+    network.run_slots(16);
+    network.hosts[..2].iter_mut().for_each(|host| host.side = 1);
+    network.run_slots(130);
+    stop_copy(&mut network, 0, 2);
+    network.start_node(0);
+    network.run_slots(40);
+    assert_silent(&network, 0, "fence");
+}
+
+/// Host 2 justifies epoch 4 with the votes that host 0 has cast before the partition. The harness fails on a surround vote.
+#[test]
+fn original_with_a_third_takes_no_stall_that_a_partition_has_just_begun_for_that_of_the_network() {
+    let mut network = Network::new(&[35, 17, 48, 0]);
+    network.run_slots(92);
+    network.stop_node(1);
+    network.run_slots(54);
+    network.hosts[..2].iter_mut().for_each(|host| host.side = 1);
+    network.run_slots(26);
+    move_host(&mut network, 0, 3);
+    network.run_slots(36);
+    assert!(has_voted(&network, 3));
+    stop_copy(&mut network, 0, 3);
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_slots(40);
+    assert_silent(&network, 0, "fence");
+}

@@ -109,7 +109,7 @@ fn recent_backup_that_hides_a_heal_loses_no_reported_finality_and_no_source() {
 
 #[test]
 fn finality_and_votes_of_another_chain_are_not_delayed() {
-    let mut network = create_partitioned_network(100);
+    let mut network = create_partitioned_network(110);
     network.hosts[0].side = 0;
     network.run_slots(1);
     assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (2, 3));

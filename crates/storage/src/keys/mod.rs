@@ -22,6 +22,7 @@ mod vote_bounds;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use cassowary_types::{Checkpoint, NetworkConfig, PublicKey, SecretKey, Slot, ValidatorIndex};
 
@@ -108,7 +109,7 @@ pub struct KeyStore {
 
 impl KeyStore {
     /// Creates a keys directory for validators that have signed nothing for `first_signing_slot` or
-    /// later. It is 0 on a new network. The directory gets no marker, since a copy of it may be the one that runs.
+    /// later. It is 0 on a new network. Its records get no marker, since a copy of it may be the one that runs.
     pub fn create_directory(
         path: &Path,
         config: &NetworkConfig,
@@ -160,8 +161,16 @@ impl KeyStore {
         if key_file.exists() {
             return Err(KeysError::AlreadyExists);
         }
-        let machine = has_marker.then(|| Machine::open(path, config.genesis_block_root));
-        let machine = machine.unwrap_or_default();
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let is_launch = first_signing_slot == Some(0) && now < config.get_slot_start(0);
+        let machine = match has_marker || is_launch {
+            true => Machine::open(path, config.genesis_block_root),
+            false => Machine::default(),
+        };
+        if is_launch {
+            node_record::write_creation_marker(&machine, now)?;
+        }
+        let machine = if has_marker { machine } else { Machine::default() };
         Self::create_records(&directory, config, keys.clone(), first_signing_slot, &machine)?;
         key_file.write_keys(keys)
     }

@@ -6,9 +6,26 @@ use std::time::Duration;
 use cassowary_types::{Checkpoint, Epoch, Root, Slot};
 
 use super::machine::{BootClock, CONSENT_FILE, Machine};
-use super::marker::LastCurrent;
+use super::marker::{LastCurrent, Marker, MarkerFile};
 use super::record_store::{RecordStore, RecordTrust};
 use crate::{Disk, DiskJob, StorageError};
+
+/// The marker with the clocks at the creation of the directory. It matches no record.
+const CREATION_MARKER: &str = "creation";
+
+/// Writes `CREATION_MARKER` for a directory that is created at `system_time`.
+pub(super) fn write_creation_marker(
+    machine: &Machine,
+    system_time: Duration,
+) -> std::io::Result<()> {
+    let last_current = Some(LastCurrent {
+        system_time_ns: system_time.as_nanos() as u64,
+        boot_time_ns: machine.boot_clock.read_time().elapsed.as_nanos() as u64,
+        ..LastCurrent::default()
+    });
+    let marker = Marker { record_id: 0, sequence_number: 0, last_current };
+    MarkerFile::open(machine, CREATION_MARKER)?.0.write_marker(Some(marker))
+}
 
 /// What the chain must reach before the node reports it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ssz_derive::Encode, ssz_derive::Decode)]
@@ -32,6 +49,7 @@ pub struct NodeRecord {
     durable_floor: Checkpoint,
     /// The first write that has the record's floor.
     floor_write_number: u64,
+    creation_clocks: Option<LastCurrent>,
     boot_clock: Arc<dyn BootClock>,
     marker_directory: Option<Arc<dyn Disk>>,
 }
@@ -44,7 +62,9 @@ impl NodeRecord {
     ) -> Result<Self, StorageError> {
         let (store, _) =
             RecordStore::<ReportRecord>::open(disk, "node_record", genesis_block_root, machine)?;
+        let (_, creation_marker) = MarkerFile::open(machine, CREATION_MARKER)?;
         Ok(Self {
+            creation_clocks: creation_marker.and_then(|marker| marker.last_current),
             durable_floor: store.record.finality_floor,
             floor_write_number: 0,
             store,
@@ -136,6 +156,11 @@ impl NodeRecord {
     /// Returns the last `set_last_current` of this boot, also if the record has been replaced since.
     pub fn get_last_current(&self) -> Option<LastCurrent> {
         self.store.last_current
+    }
+
+    /// Returns the clocks at which a directory was created at this path, if that was in this boot.
+    pub fn get_creation_clocks(&self) -> Option<LastCurrent> {
+        self.creation_clocks
     }
 
     /// Writes `value` to the marker, which waits for no disk.

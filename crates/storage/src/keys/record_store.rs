@@ -41,6 +41,8 @@ pub struct RecordStore<Record> {
     pub last_current: Option<LastCurrent>,
     /// Whether `open` found a record or a marker.
     pub has_run: bool,
+    /// Whether the marker contradicts the record, and names one that was written again after its creation.
+    pub has_replaced_record: bool,
     /// Holds the directory lock.
     pub directory: Option<Arc<dyn Disk>>,
     record_id: u128,
@@ -89,6 +91,8 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
             trust,
             last_current: marker.and_then(|marker| marker.last_current),
             has_run,
+            has_replaced_record: trust == RecordTrust::Suspect
+                && marker.is_some_and(|marker| marker.sequence_number > 0),
             directory: None,
             record_id,
             next_sequence_number: sequence_number.map_or(0, |number| number.saturating_add(1)),
@@ -129,6 +133,11 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
         self.commit_record()?;
         self.trust = RecordTrust::Current;
         self.write_marker()
+    }
+
+    /// Makes the record suspect. Its next write has a new ID, which the marker contradicts.
+    pub fn revoke_trust(&mut self) {
+        (self.trust, self.record_id, self.is_dirty) = (RecordTrust::Suspect, rand::random(), true);
     }
 
     /// Returns the number of the write that covers all changes so far.

@@ -249,6 +249,43 @@ impl SlashingProtection {
         self.store.trust == RecordTrust::Current
     }
 
+    /// Returns whether nothing shows that the record is current, and nothing that it is not.
+    pub fn is_unverified(&self) -> bool {
+        self.store.trust == RecordTrust::Unverified
+    }
+
+    /// Returns whether the start has found this record in place of one that was in use in this boot.
+    pub fn has_replaced_record(&self) -> bool {
+        self.store.has_replaced_record
+    }
+
+    /// Returns whether the key of `index` is active, and its record covers no vote with the target `epoch`.
+    pub fn lacks_vote(&self, index: ValidatorIndex, epoch: Epoch) -> bool {
+        self.get_vote_bounds(index)
+            .is_some_and(|it| it.state == KeyState::Active && it.min_target_epoch <= epoch)
+    }
+
+    /// Returns whether the record of an active key is suspect.
+    pub fn has_suspect_record(&self) -> bool {
+        self.iter_groups().any(|(it, _)| it.state == KeyState::Active && it.is_suspect)
+    }
+
+    /// States that the record lacks signatures of its keys. Call `commit_fence` before any key signs.
+    pub fn mark_record_suspect(&mut self) {
+        if self.store.trust != RecordTrust::Suspect {
+            self.store.revoke_trust();
+            self.update_groups(|bounds| bounds.mark_suspect(bounds.state));
+        }
+    }
+
+    /// Like `mark_record_suspect`, after `commit_fence`. It affects only the keys whose fence has not ended.
+    pub fn mark_fenced_keys_suspect(&mut self) {
+        self.update_groups(|bounds| match bounds.fence_source_epoch {
+            0 => bounds,
+            _ => bounds.mark_suspect(bounds.state),
+        });
+    }
+
     /// Returns whether there is a record, and every key is active in it.
     pub fn has_record_of_all_keys(&self) -> bool {
         self.store.has_record() && self.iter_groups().all(|(it, _)| it.state == KeyState::Active)

@@ -9,8 +9,8 @@ use cassowary_types::{Epoch, NetworkConfig, Slot, Timestamp, get_epoch};
 
 use super::SignerService;
 use super::sessions::{Session, Voters, count_nodes};
-use crate::readiness::limits::{MAX_CLOCK_LEAD_SLOTS, get_max_call_gap};
-use crate::readiness::{Clocks, awaits_quorum, count_running_seats};
+use crate::readiness::limits::{MAX_BLOCK_GAP_SLOTS, MAX_CLOCK_LEAD_SLOTS, get_max_call_gap};
+use crate::readiness::{Clocks, awaits_quorum, count_running_seats, find_supermajority_slot};
 use crate::signer::{FenceEvidence, NotSigningReason, SigningPermit};
 
 /// After a start, the nodes get this many twelfths of a slot to connect, so that the first is not a majority.
@@ -153,6 +153,11 @@ impl SignerService {
         }
         state.last_answer_time = now;
         let chain_source_epoch = voters.find_confirmed_epoch(|report| report.source_epoch);
+        let first_recent_slot = (config.get_slot_at(now) + 1).saturating_sub(MAX_BLOCK_GAP_SLOTS);
+        let supermajority_slot = voters.find_confirmed_epoch(|report| {
+            let blocks = report.recent_blocks.iter().map(|it| (it.slot, it.seat_count.into()));
+            find_supermajority_slot(blocks, first_recent_slot).unwrap_or(0)
+        });
         let clock_lag = voters.iter_sessions().map(Session::get_clock_lead).max();
         let clocks = Clocks { system_time: now, boot_time: state.node_record.read_boot_time() };
         if self.signer.get_permit().is_none() {
@@ -179,6 +184,8 @@ impl SignerService {
             self.signer.end_fences(FenceEvidence {
                 chain_source_epoch,
                 quorum_source_epoch,
+                has_unrecorded_vote: false,
+                supermajority_slot: Some(supermajority_slot).filter(|slot| *slot > 0),
                 is_accepted,
             });
         }
@@ -219,10 +226,14 @@ impl SignerService {
             keys.fence_whole_epoch(slot);
         }
         state.polled_slot = None;
+        let last_current = keys.get_last_current().or(state.node_record.get_last_current());
+        let may_have_original = clocks.allows_original(config, keys, last_current);
         self.signer.grant_permit(SigningPermit {
             last_lost_slot,
             needs_fence,
             needs_slot_fence,
+            has_unrecorded_vote: false,
+            may_have_original,
             first_missed_slot: None,
             answer_slot: config.get_slot_at(clocks.system_time),
         })

@@ -8,7 +8,9 @@ use super::SignerService;
 use super::sessions::{Rank, Session, SessionId, Voters};
 use crate::duties::VOTE_DEADLINE_TWELFTHS;
 use crate::signer::wire::{NodeReport, SignerMessage};
-use crate::signer::{Duty, MAX_OVERDUE_SLOT_COUNT, Refusal, SignRequest, SignedMessage};
+use crate::signer::{
+    Duty, MAX_OVERDUE_SLOT_COUNT, Refusal, SignRequest, SignedMessage, SyncVoteRequest,
+};
 
 /// The requests that a node may send in a slot. An honest one sends at most one for each overdue slot and duty.
 const MAX_SLOT_REQUEST_COUNT: usize = 64;
@@ -31,6 +33,9 @@ struct WaitingRequest {
 
 /// The `WaitingRequest::report` of each waiting request, by its duty and its node's identity.
 type RequestReports = BTreeMap<((Slot, Duty), u64), NodeReport>;
+
+/// The waiting requests for sync votes, each with its node's identity.
+type SyncRequests = Vec<(u64, SyncVoteRequest)>;
 
 #[derive(Debug, Default)]
 struct DutyResult {
@@ -119,6 +124,11 @@ impl SignerService {
             let identity = self.sessions.get(&it.session_id)?.identity;
             Some(((it.request.get_duty(), identity), it.report.clone()))
         }));
+        let sync_requests =
+            SyncRequests::from_iter(self.requests.waiting.iter().filter_map(|it| {
+                let SignRequest::SyncVote(request) = &it.request else { return None };
+                Some((self.sessions.get(&it.session_id)?.identity, request.clone()))
+            }));
         for waiting in std::mem::take(&mut self.requests.waiting) {
             let key @ (_, duty) = waiting.request.get_duty();
             if let Some(result) = self.requests.results.get(&key) {
@@ -129,7 +139,9 @@ impl SignerService {
                     session.unsent_messages.extend(messages);
                 }
                 count_request("repeated");
-            } else if let Some(cause) = self.find_wait_cause(&waiting, &reports, now) {
+            } else if let Some(cause) =
+                self.find_wait_cause(&waiting, &reports, &sync_requests, now)
+            {
                 let max_wait = self.config.get_slot_duration() * MAX_WAIT_SLOTS;
                 match now.abs_diff(waiting.arrival_time) < max_wait {
                     true => self.requests.waiting.push(waiting),
@@ -166,6 +178,7 @@ impl SignerService {
         &self,
         waiting: &WaitingRequest,
         reports: &RequestReports,
+        sync_requests: &SyncRequests,
         now: Timestamp,
     ) -> Option<&'static str> {
         let (slot, duty) = waiting.request.get_duty();
@@ -182,12 +195,17 @@ impl SignerService {
         }
         let voters = Voters::select(&self.sessions, &self.config, now);
         let clock_slot = self.config.get_slot_at(now);
-        // Presence vouches only for a chain, and it is what a node without its answer lacks. A sync vote names
-        // only a block, whose payload can arrive while the request waits.
-        let get_rank = |report: &NodeReport| match duty {
-            Duty::SyncVote => Rank::new(report, clock_slot).without_payload(),
-            _ if duty.needs_permit() => Rank::new(report, clock_slot),
-            _ => Rank::new(report, clock_slot).get_chain_rank(),
+        // Light clients believe a sync vote without its block, and no evidence could punish a false one.
+        if let SignRequest::SyncVote(request) = &waiting.request {
+            let has_requested = |session: &Session| {
+                sync_requests.iter().any(|it| it.0 == session.identity && it.1 == *request)
+            };
+            return (!voters.is_confirmed(has_requested)).then_some("unconfirmed_block");
+        }
+        // Presence vouches only for a chain, and it is what a node without its answer lacks.
+        let get_rank = |report: &NodeReport| match duty.needs_permit() {
+            true => Rank::new(report, clock_slot),
+            false => Rank::new(report, clock_slot).get_chain_rank(),
         };
         let rank = get_rank(&waiting.report);
         let identity = self.sessions.get(&waiting.session_id).map(|session| session.identity);

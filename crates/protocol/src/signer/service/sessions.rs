@@ -41,10 +41,6 @@ impl Rank {
         }
     }
 
-    pub fn without_payload(self) -> Self {
-        Self { is_head_full: false, ..self }
-    }
-
     /// Returns the part that depends only on the node's blocks.
     pub fn get_chain_rank(self) -> Self {
         Self { has_answer: false, is_head_full: false, has_recent_votes: false, ..self }

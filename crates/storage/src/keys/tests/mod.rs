@@ -365,3 +365,15 @@ fn a_dangling_link_to_the_validator_keys_is_refused_and_costs_no_record() {
     std::fs::rename(unmounted, target).unwrap();
     assert!(KeyStore::open_directory(&path, &config).unwrap().validators.may_sign(2));
 }
+
+#[test]
+fn only_a_directory_that_is_created_before_genesis_has_creation_clocks() {
+    for (genesis_time, expected) in [(0, false), (u32::MAX.into(), true)] {
+        let config = NetworkConfig { genesis_time, ..create_config() };
+        let directory = tempfile::tempdir().unwrap();
+        KeyStore::create_directory(directory.path(), &config, create_keys(1), 0).unwrap();
+        let store = KeyStore::open_directory(directory.path(), &config).unwrap();
+        assert_eq!(store.node.get_creation_clocks().is_some(), expected);
+        assert!(!store.node.is_current() && !store.validators.is_current());
+    }
+}

@@ -40,7 +40,7 @@ struct StartRecord {
     /// The slot of the host's clock at `time`, and the highest one in which it has ever reported.
     clock_slot: Slot,
     max_clock_slot: Slot,
-    /// Whether the directories held no block after genesis, and a record of no signature for every key.
+    /// Whether the directories held no block after genesis, and a record of no signature for every key, with its marker.
     is_blank: bool,
     /// Whether the host had no validator key and no record.
     is_new: bool,
@@ -188,7 +188,8 @@ impl Checker {
             store.get_finalized().max(floor).is_none_or(|it| it.epoch == 0)
                 && store.get_unfinalized_children(genesis_root).is_empty()
                 && keys.validators.get_last_signed_slot().is_none()
-                && keys.validators.has_record_of_all_keys();
+                && keys.validators.has_record_of_all_keys()
+                && keys.node.is_current();
         self.starts[host].is_new = keys.is_new();
         self.restarts.check_recovery(host, store, floor, &self.ledger)?;
         self.history.check_recovery(host, history)
@@ -253,20 +254,19 @@ impl Checker {
         network: &mut Network,
     ) -> Result<Option<Slot>> {
         let (start, config) = (self.starts[host], &self.ledger.config);
-        // Nothing tells such a node from one of a new network.
-        let looks_new = start.is_blank && clock < config.get_slot_start(0);
+        // A launch needs no answer if the marker rules out a restore.
+        let is_launch = start.is_blank && clock < config.get_slot_start(0);
         // A new node takes stored votes for its answer, and on a slow clock old ones look new.
-        let needs_majority = !(looks_new || (start.is_new && start.has_slow_clock));
+        let needs_majority = !(is_launch || (start.is_new && start.has_slow_clock));
         let state = &snapshot.finalized.state;
         let Some(known) = self.evidence.finish_wait(host, state, needs_majority)? else {
             return Ok(None);
         };
         let Some(restore) = self.restarts.take_restore(host) else { return Ok(Some(Slot::MAX)) };
         let may_excuse = restore.is_rebooted && self.may_leave_assumptions;
-        let has_nonce = snapshot.head_state.get_rules().has_ledger() && !looks_new && !start.is_new;
+        let has_nonce = snapshot.head_state.get_rules().has_ledger() && !start.is_new;
         let is_clock_unproven = start.has_slow_clock && !has_nonce;
         let lacks_fence = may_excuse && is_clock_unproven;
-        let known = if looks_new { Progress::default() } else { known };
         // The host is also held to whatever it has recovered beyond `known`.
         let held = known.max_fields(Progress::from_snapshot(snapshot));
         let is_finality_lost = lacks_fence && self.finality.limit_reports(host, held);

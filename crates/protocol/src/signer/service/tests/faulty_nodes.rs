@@ -141,15 +141,39 @@ fn signatures_of_exported_keys_neither_stop_the_others_nor_end_the_export() {
     assert_eq!(harness.get_reason_name(), Some("exported"));
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn one_hostile_node_gets_no_sync_vote_for_a_block_that_the_others_lack() {
+    let mut harness = Harness::new(3);
+    harness.run_until(SLOT, 4);
+    for node in [2, 2, 0] {
+        assert_eq!(harness.exchange(node, request_sync_vote(1 + node as u8)), []);
+    }
+    let mut messages = harness.exchange(1, request_sync_vote(1));
+    messages.extend(harness.run_until(SLOT + 3, 0));
+    assert_eq!(messages.len(), NODES.len());
+    assert!(messages.iter().all(|(_, message)| {
+        matches!(message, SignedMessage::SyncVote(it) if it.beacon_block_root == Root::repeat_byte(1))
+    }));
+}
 
-    #[test]
-    #[should_panic(expected = "the hostile node has chosen the block")]
-    fn one_hostile_node_gets_no_sync_vote_for_a_block_that_the_others_lack() {
+#[test]
+fn a_copied_record_waits_for_its_original_while_the_network_finalizes_without_it() {
+    for (seat_count, is_accepted, expected) in
+        [(400, false, Some("copied_record")), (400, true, None), (300, false, None)]
+    {
         let mut harness = Harness::new(3);
-        harness.run_until(SLOT, 4);
-        let messages = harness.exchange(2, request_sync_vote(2));
-        assert!(messages.is_empty(), "the hostile node has chosen the block");
+        harness.roll_back(harness.disk.copy_files());
+        for slot in SLOT..SLOT + 70 {
+            let recent_blocks = vec![RecentBlock { slot, seat_count }];
+            let report = NodeReport { recent_blocks, ..create_report(get_epoch(slot + 1) - 1) };
+            harness.reports.fill(Some(report));
+            if is_accepted && slot == SLOT + 8 {
+                harness.markers.open_file(CONSENT_FILE).unwrap().write_at(0, b"1").unwrap();
+            }
+            harness.run_until(slot + 1, 0);
+        }
+        harness.run_until(SLOT + 70, 4);
+        assert_eq!(harness.signs_vote(create_data(SLOT + 70, 11, 1), 0), expected.is_none());
+        assert_eq!(harness.get_reason_name().filter(|it| *it != "pending_deposit"), expected);
     }
 }

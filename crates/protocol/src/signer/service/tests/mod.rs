@@ -259,6 +259,7 @@ fn sync_vote_that_was_requested_before_the_payload_is_signed() {
     let mut harness = Harness::new(1);
     harness.reports[1..].fill(Some(NodeReport { is_head_full: true, ..create_report(9) }));
     let mut messages = harness.exchange(0, request_sync_vote(0));
+    messages.extend(harness.exchange(1, request_sync_vote(0)));
     messages.extend(harness.run_until(SLOT, 3));
     assert_eq!(messages.len(), 1);
 }
