@@ -203,6 +203,34 @@ The test process had 68 MiB with 120,000 blocks, so a block takes about 550 byte
 A fold of 26,488 blocks took a median of 70, 70 and 74 ms on a loaded 8-core VM, and an unfolding 75, 84 and 62 ms, since both rebuild the tree. The profile is flat: no function has over 8%.
 Without the rebuild's unused digest, with reserved tables and with one parent lookup fewer, alternating runs took 59, 53 and 67 ms, and 70, 74 and 81 ms. That change was dropped: small steps need a tree that changes in place.
 
+## Clusters
+
+The forks above are bounded since folding follows the tree. A *cluster* is a connected part of it, or several whose first blocks have one parent. Clusters form a hierarchy like a B-tree's nodes: a new block unfolds the clusters around
+its parent, and the next fold regroups their members, splitting only where both parts keep 16. Blocks are only added, so no cluster needs to be merged. Siblings without weight reduce to the best one, also without their parent.
+
+| Option, by reasoning | Why not |
+| --- | --- |
+| Evict old forks, and restore them all when a descent has no weight | A stall without votes would still grow, and so would one interval's forks. |
+| An ordered set of viable leaves on disk | Their order needs an ancestor search for each comparison. |
+| Clusters by a hash of each root | A block with many children makes one cluster of any size. |
+| Merge clusters by their sizes, without splits | Small ones remain between the large ones at every level. |
+
+The most blocks in memory, with a block and a fork in each slot, folding when a node would (`tests/rule/old_forks.rs`, one run each on a busy machine). Every slot's head and digest equal those of an unfolded fork choice.
+
+| The fork's parent | 12,000 slots | 36,000 | Time for 36,000 |
+| --- | --- | --- | --- |
+| The previous block | 2,057 | 2,057 | 1.2 s |
+| Genesis | 2,116, and 13,049 before | 2,117 | 1.6 s, and 265 s before for 12,000 |
+| Genesis, all in slot 1 | 2,049 | 2,049 | 1.2 s |
+| The block at half the slot | 2,396 | 2,400 | 6.3 s |
+| The fork at half the slot | 2,695 | 2,762 | 8.9 s |
+| The fork of 600 slots earlier | 3,757 | 3,814 | 263 s |
+| A random block | 4,564 | 4,955 | 417 s |
+
+Those runs moved the horizon in steps of one epoch, and the final code in steps of eight. The property tests passed 4,000 seeds. They found one mistake: a block whose only sibling was in another cluster lost its rank.
+
+The peak grows with the number of levels, which is logarithmic. A record can also grow with the square root of the blocks, if a path has a long fork at each of its blocks. That is by reasoning, and was not measured.
+
 ## The peak of `floods/without-finality`
 
 It rose from 145 MiB in release 0.3.0 to 184, in one run each, side by side on an 8-core VM. `floods/combined` peaked at 228 MiB. No heap profile was taken, and nothing was changed.
@@ -217,20 +245,20 @@ It rose from 145 MiB in release 0.3.0 to 184, in one run each, side by side on a
 ## The rules of folding
 
 The *horizon* is at least 512 slots before the newest live block. Before it, only each validator's latest
-vote is kept, and each *interval* of 256 slots moves a block to the `SpillStore` unless a descent could turn or end there. What 16 intervals keep is
-folded again as one interval of the next level, so at most 15 intervals of each of 6 levels remain.
+vote is kept, and each [cluster](#clusters) moves a block to the `SpillStore` unless a descent could turn or end there. What 16 or more clusters keep is
+folded again as one cluster of the next level, up to a single one.
 
 | A block stays if | Because |
 | --- | --- |
 | A latest vote, a newer vote or the justified checkpoint names it | It has weight of its own, or starts the descent |
-| Its parent or a child is in another interval | Intervals unfold separately |
-| It is viable and its child is not, or it is that child | It decides viability |
+| A child is in another cluster, or it is a first block above one that stays | Clusters unfold separately |
+| It is viable and a child is not, or it is the first such child of a branch | It decides viability |
 | The chains of two such blocks part at it | They compete by weight |
 | Between two of the above, it is the first at which a descent without weight turns off: to a sibling with a higher root, or to a payload that the chain does not include | Later ones are never taken |
 | Between two of the above, it is the last with a viable leaf off their chain, and the lower one may have none | A descent with weight turns off there |
 | It is the first or the last block of the best side branch at one of these | The first is ranked by its root, and the last is the head |
 
-A block, payload or vote that names an old block first unfolds the intervals around that block, one of each level. If a checkpoint before
+A block, payload or vote that names an old block first unfolds the clusters around that block, one of each level. If a checkpoint before
 the horizon is finalized, pruning could uncover votes that were dropped, so the node starts a new fork choice there
 from the stored blocks and its vote pools. The node passes a block to fork choice only once it is connected.
 

@@ -1,8 +1,16 @@
-# K40: forks of old blocks grow fork choice without a bound
+# K40: forks of old blocks grow fork choice without a bound (fixed)
 
-The project's own measurements listed it. While finality stalls, validators that sign one fork of a much older block in each slot add up to 5 MiB a day. It is open.
+The project's own measurements listed it. While finality stalls, validators that sign one fork of a much older block in each slot added up to 5 MiB a day.
 
-## The attempt
+**Cause.** Fork choice folded by intervals of slots, and kept every block with a parent or child in another interval. Forks with old slots could also make one interval as large as the stall, and each message unfolded it.
+
+**Fix.** Folding follows the tree instead of the slots: see [clusters](../unfinalized-memory.md#clusters).
+
+**Cost.** The table has one more entry for each folded block. Summaries have version 5, so the first start on a long unfinalized chain rebuilds its summary. A fork of a random old block takes fork choice about 7 to 12 ms, since it unfolds and folds again.
+
+**Tests.** `forks_of_old_blocks_leave_memory`, which was expected to fail, and `forks_of_random_old_blocks_leave_memory`. Before the fix, forks of genesis left 13,049 blocks in memory after 12,000 slots. No run on processes lasted long enough to show it.
+
+## An earlier attempt
 
 [unfinalized-memory.md](../unfinalized-memory.md#forks-of-old-blocks) names a fix that had not been tried: keep only the best of a node's children without weight in memory. An experiment measured the most that it can save. Each fold dropped
 every old leaf without weight that had such a sibling with a higher root, and did not even store it. Blocks in memory, in `tests/rule/old_forks.rs`:
@@ -21,9 +29,3 @@ records. Unfolding an interval would bring back its forks, their parents' interv
 
 A fixed number of such forks was considered again, since the fork budget already lets nodes hold different ones. It bounds nothing while claimed heads and endorsed blocks are exempt, and without that exemption
 the wait of [K24](K24-branch-without-votes-waits-for-allowance.md) would never end.
-
-## The documents
-
-`docs/limits.md` said that no peer can make a node use unbounded memory, and `docs/promises.md` assumed this attack away. The promise now stands without that assumption, and both name this as an open bug.
-
-Expected to fail: `forks_of_old_blocks_leave_memory`.

@@ -5,6 +5,8 @@
 //! the trunk lies between two *junctions*: blocks that are pinned or have two children on the trunk. All
 //! its blocks have the weight of the junction below, so a descent can leave it at only two of them.
 
+use std::collections::BTreeSet;
+
 use cassowary_types::{Epoch, PayloadStatus};
 
 use crate::Block;
@@ -15,6 +17,8 @@ pub(crate) struct Candidate {
     /// `None` for the first block.
     pub parent_index: Option<usize>,
     pub is_pinned: bool,
+    /// Whether it can have children that are not candidates. It is then pinned.
+    pub has_other_children: bool,
 }
 
 /// The children of a block's empty or full node.
@@ -51,11 +55,13 @@ pub(crate) fn select_kept_blocks(
     min_source_epoch: Epoch,
 ) -> Vec<bool> {
     let is_viable = |block: &Block| block.unrealized_justified.epoch >= min_source_epoch;
-    // Elsewhere, removing all children of a node cannot make it viable.
+    // Elsewhere, removing all children of a node cannot make it viable. One child prevents that.
+    let mut guarded_branches = BTreeSet::new();
     for index in 0..candidates.len() {
         if let Some(parent_index) = candidates[index].parent_index
             && is_viable(&candidates[parent_index].block)
             && !is_viable(&candidates[index].block)
+            && guarded_branches.insert((parent_index, get_branch_index(&candidates[index].block)))
         {
             (candidates[parent_index].is_pinned, candidates[index].is_pinned) = (true, true);
         }
@@ -109,8 +115,9 @@ pub(crate) fn select_kept_blocks(
             follow_exit[index] = is_exit || follow_exit[parent_index];
             // Siblings are ranked by their roots.
             let parent = &analyses[parent_index];
+            let has_sibling = parent.branches[get_branch_index(block)].child_count > 1;
             are_kept[index] =
-                parent.is_decisive && parent.branches[get_branch_index(block)].child_count > 1;
+                parent.is_decisive && (has_sibling || candidates[parent_index].has_other_children);
         }
         if analyses[index].is_decisive {
             are_kept[index] = true;

@@ -1,41 +1,43 @@
 //! Takes the old part of a chain without finality out of memory, without changing any head.
 //!
-//! Before the *horizon*, votes remain only as each validator's latest one, and each aligned *interval*
-//! of slots keeps only the blocks at which a descent can turn or end. What several intervals keep is
-//! folded again in the interval of the next level. A message that names an old block brings back the
-//! blocks of the intervals around it, one of each level. See `journal/unfinalized-memory.md`.
+//! Before the *horizon*, votes remain only as each validator's latest one, and each *cluster* of adjacent
+//! blocks keeps only those at which a descent can turn or end. What several clusters keep is folded again
+//! in a cluster of the next level, up to one that has all old blocks. A message that names an old block
+//! unfolds the clusters around it, one of each level. See `journal/unfinalized-memory.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cassowary_types::{Checkpoint, Decode, Encode, PayloadStatus, Root, Slot};
 use indexmap::IndexMap;
 
 use crate::block_tree::split_node;
+use crate::fold_clusters::{
+    Attachment, Cluster, FoldKey, get_cluster_key, get_record_key, partition_clusters,
+};
 use crate::fold_selection::{Candidate, select_kept_blocks};
+use crate::limits::MAX_UNFOLDED_PARENTS;
 use crate::{Block, ForkChoice};
 
 /// Each block and whether its payload is stored. Parents precede their children.
 type Blocks = IndexMap<Root, (Block, bool)>;
 
-/// Slots whose blocks are folded together.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ssz_derive::Encode, ssz_derive::Decode,
-)]
-pub struct FoldInterval {
-    /// A multiple of `slot_count`.
-    pub start_slot: Slot,
-    /// The length.
-    pub slot_count: Slot,
+/// What unfolding a cluster restores.
+#[derive(ssz_derive::Encode, ssz_derive::Decode)]
+struct ClusterRecord {
+    members: Vec<Cluster>,
+    /// The removed blocks, and the kept ones with their previous parent.
+    blocks: Vec<BlockRecord>,
 }
 
-impl FoldInterval {
-    fn from_slot(slot: Slot, slot_count: Slot) -> Self {
-        Self { start_slot: slot - slot % slot_count, slot_count }
-    }
-
-    fn get_end_slot(self) -> Slot {
-        self.start_slot + self.slot_count
-    }
+/// The outermost clusters, with indices into `Blocks`. Parents precede their children.
+#[derive(Default)]
+struct ClusterTree {
+    clusters: Vec<Cluster>,
+    attachments: Vec<Attachment>,
+    /// By cluster.
+    block_indices: Vec<Vec<usize>>,
+    /// By block.
+    parent_indices: Vec<Option<usize>>,
 }
 
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
@@ -91,10 +93,11 @@ pub(crate) fn decode_blocks(records: Vec<BlockRecord>) -> Vec<(Block, bool)> {
 pub(crate) struct Folds {
     /// Zero while nothing is folded.
     pub horizon_slot: Slot,
-    /// The intervals before the horizon that messages have named since the last fold.
-    pub unfolded_intervals: BTreeSet<FoldInterval>,
+    /// The clusters that no other encloses. A new block with an old slot is one too, although it is not listed.
+    pub clusters: BTreeMap<FoldKey, Cluster>,
     pub block_count: usize,
-    pub fold_count: u64,
+    /// The number of the next cluster.
+    pub cluster_count: u64,
     named_roots: BTreeSet<Root>,
     /// The highest checkpoint before the horizon that a live block finalizes.
     pub restart_checkpoint: Checkpoint,
@@ -102,13 +105,51 @@ pub(crate) struct Folds {
 
 impl Folds {
     pub fn record_named_root(&mut self, root: Root) {
-        if self.block_count > 0 {
+        if self.horizon_slot > 0 {
             self.named_roots.insert(root);
         }
     }
 
-    fn is_folded(&self, interval: FoldInterval) -> bool {
-        interval.get_end_slot() <= self.horizon_slot && !self.unfolded_intervals.contains(&interval)
+    /// Takes `self.clusters`, and adds one for each further block before the horizon, except for `deferred_roots`
+    /// and their descendants.
+    fn take_cluster_tree(
+        &mut self,
+        blocks: &Blocks,
+        deferred_roots: &BTreeSet<Root>,
+    ) -> ClusterTree {
+        let clusters = self.clusters.values();
+        let keys: HashMap<Root, FoldKey> =
+            clusters.flat_map(|it| it.first_roots.iter().map(|root| (*root, it.key))).collect();
+        let (mut tree, mut indices_by_key) = (ClusterTree::default(), HashMap::new());
+        let mut cluster_indices = Vec::<Option<usize>>::new();
+        for (index, (block, _)) in blocks.values().enumerate() {
+            let parent_index = blocks.get_index_of(&block.parent_root);
+            let attachment = parent_index.and_then(|it| Some((cluster_indices[it]?, it)));
+            tree.parent_indices.push(parent_index);
+            if block.slot >= self.horizon_slot
+                || deferred_roots.contains(&block.root)
+                || (parent_index.is_some() && attachment.is_none())
+            {
+                cluster_indices.push(None);
+                continue;
+            }
+            let cluster_index = match (keys.get(&block.root), attachment) {
+                (None, Some((parent, _))) if tree.clusters[parent].level > 0 => parent,
+                (key, _) => {
+                    let key = key.copied().unwrap_or((block.slot, block.root));
+                    *indices_by_key.entry(key).or_insert_with(|| {
+                        let create = || Cluster { key, level: 0, first_roots: vec![block.root] };
+                        tree.clusters.push(self.clusters.remove(&key).unwrap_or_else(create));
+                        tree.attachments.push(attachment);
+                        tree.block_indices.push(Vec::new());
+                        tree.clusters.len() - 1
+                    })
+                }
+            };
+            tree.block_indices[cluster_index].push(index);
+            cluster_indices.push(Some(cluster_index));
+        }
+        tree
     }
 }
 
@@ -122,33 +163,41 @@ impl ForkChoice {
     pub fn fold_old_blocks(&mut self, resident_slots: Slot) {
         let resident_slots = resident_slots.max(2 * self.parameters.slots_per_epoch);
         let last_slot = self.tree.get_highest_slot().saturating_sub(resident_slots);
-        let lengths = self.list_interval_lengths(last_slot.max(self.folds.horizon_slot));
-        let horizon_slot =
-            FoldInterval::from_slot(last_slot, lengths[0]).start_slot.max(self.folds.horizon_slot);
+        let last_horizon_slot = self.folds.horizon_slot;
+        let step_slots = self.parameters.get_start_slot(self.spill.get_horizon_step_epochs());
+        let horizon_slot = (last_slot - last_slot % step_slots).max(last_horizon_slot);
         if horizon_slot <= self.tree.get(0).get_slot() {
             return;
         }
-        if self.folds.horizon_slot == 0 {
+        if last_horizon_slot == 0 {
             self.spill.get_store().remove_folds();
         }
         self.votes.remove_groups_before(horizon_slot);
         self.seats.remove_before(self.parameters.get_epoch(horizon_slot));
         let pinned_roots = self.find_pinned_roots(horizon_slot);
         let mut blocks = self.collect_blocks();
-        for pair in lengths.windows(2) {
-            // An interval unfolds after the one around it, so it must not fold after that one.
-            let get_interval = |slot| {
-                Some(FoldInterval::from_slot(slot, pair[0])).filter(|interval| {
-                    interval.get_end_slot() <= horizon_slot
-                        && !self.folds.is_folded(FoldInterval::from_slot(slot, pair[1]))
-                })
-            };
-            self.fold_intervals(&mut blocks, &pinned_roots, get_interval);
-        }
-        self.folds.block_count += self.tree.get_block_count() - blocks.len();
         self.folds.horizon_slot = horizon_slot;
-        self.folds.fold_count += 1;
-        self.folds.unfolded_intervals.clear();
+        // A block that passes the horizon joins the clusters of its parent.
+        let mut arrivals = Vec::from_iter(blocks.values().filter_map(|(block, _)| {
+            let parent = blocks.get(&block.parent_root)?.0;
+            (parent.slot < last_horizon_slot
+                && (last_horizon_slot..horizon_slot).contains(&block.slot))
+            .then_some(((parent.slot, parent.root), block.root))
+        }));
+        arrivals.sort_unstable();
+        let mut deferred_roots = BTreeSet::from_iter(arrivals.iter().map(|it| it.1));
+        let families = Vec::from_iter(arrivals.chunk_by(|left, right| left.0 == right.0));
+        let mut batches = families.chunks(MAX_UNFOLDED_PARENTS);
+        loop {
+            let batch = batches.next().unwrap_or_default();
+            let restored_blocks = self.unfold_clusters(batch.iter().map(|family| family[0].0));
+            self.merge_blocks(&mut blocks, restored_blocks);
+            batch.iter().copied().flatten().for_each(|(_, root)| _ = deferred_roots.remove(root));
+            while self.fold_lowest_level(&mut blocks, &pinned_roots, &deferred_roots) {}
+            if deferred_roots.is_empty() {
+                break;
+            }
+        }
         self.replace_live_blocks(blocks);
     }
 
@@ -157,19 +206,13 @@ impl ForkChoice {
     pub fn unfold_named_blocks(&mut self, get_slot: impl Fn(Root) -> Option<Slot>) {
         while !self.folds.named_roots.is_empty() {
             let roots = std::mem::take(&mut self.folds.named_roots);
-            let mut restored_blocks = Vec::new();
-            for slot in roots.iter().filter_map(|root| get_slot(*root)) {
-                for length in self.list_interval_lengths(self.folds.horizon_slot).into_iter().rev()
-                {
-                    let interval = FoldInterval::from_slot(slot, length);
-                    if self.folds.is_folded(interval) {
-                        restored_blocks.extend(self.take_folded_blocks(interval));
-                        self.folds.unfolded_intervals.insert(interval);
-                    }
-                }
-            }
+            let keys = roots.iter().filter_map(|root| Some((get_slot(*root)?, *root)));
+            let restored_blocks = self.unfold_clusters(keys);
             if !restored_blocks.is_empty() {
-                self.restore_blocks(restored_blocks);
+                metrics::counter!("cassowary_fork_choice_unfolds_total").increment(1);
+                let mut blocks = self.collect_blocks();
+                self.merge_blocks(&mut blocks, restored_blocks);
+                self.replace_live_blocks(blocks);
             }
             for root in roots {
                 if self.tree.get_index(root).is_some() {
@@ -192,15 +235,6 @@ impl ForkChoice {
     /// Returns the slot before which live blocks may be folded.
     pub fn get_horizon_slot(&self) -> Slot {
         self.folds.horizon_slot
-    }
-
-    /// Returns the slots in an interval of each level, up to the first that has more than `end_slot`.
-    fn list_interval_lengths(&self, end_slot: Slot) -> Vec<Slot> {
-        let mut lengths = vec![self.parameters.get_start_slot(self.spill.get_interval_epochs())];
-        while let Some(&length) = lengths.last().filter(|length| **length <= end_slot) {
-            lengths.push(length * self.spill.get_interval_fanout());
-        }
-        lengths
     }
 
     fn collect_blocks(&self) -> Blocks {
@@ -231,68 +265,126 @@ impl ForkChoice {
         roots
     }
 
-    /// Folds `blocks` within each interval that `get_interval` returns for a slot.
-    fn fold_intervals(
-        &self,
+    /// Folds the clusters of the lowest level into those of the next. Returns `false` if there is only one.
+    fn fold_lowest_level(
+        &mut self,
         blocks: &mut Blocks,
         pinned_roots: &BTreeSet<Root>,
-        get_interval: impl Fn(Slot) -> Option<FoldInterval>,
-    ) {
-        let intervals = Vec::from_iter(blocks.values().map(|it| get_interval(it.0.slot)));
-        let mut candidates = Vec::<Candidate>::new();
-        for (&(block, has_payload), interval) in blocks.values().zip(&intervals) {
-            let parent_index = blocks.get_index_of(&block.parent_root);
-            let outside_parent = parent_index.filter(|index| intervals[*index] != *interval);
-            outside_parent.inspect(|index| candidates[*index].is_pinned = true);
-            let is_pinned = interval.is_none()
-                || outside_parent.is_some()
-                || pinned_roots.contains(&block.root);
-            candidates.push(Candidate { block, has_payload, parent_index, is_pinned });
-        }
+        deferred_roots: &BTreeSet<Root>,
+    ) -> bool {
+        let tree = self.folds.take_cluster_tree(blocks, deferred_roots);
+        self.folds.clusters = tree.clusters.iter().map(|it| (it.key, it.clone())).collect();
+        let Some(level) =
+            tree.clusters.iter().map(|it| it.level).min().filter(|_| tree.clusters.len() > 1)
+        else {
+            return false;
+        };
+        let is_member = |index: usize| tree.clusters[index].level == level;
+        let groups =
+            partition_clusters(&tree.attachments, is_member, self.spill.get_cluster_fanout());
+        let mut outside_child_counts = vec![0; blocks.len()];
+        tree.parent_indices.iter().flatten().for_each(|index| outside_child_counts[*index] += 1);
         let view_epoch = self.parameters.get_epoch(self.get_view_slot());
         let min_source_epoch = self.get_min_source_epoch(view_epoch);
-        let are_kept = select_kept_blocks(candidates, min_source_epoch);
-
-        // An interval's record has its removed blocks, and the kept ones with their previous parent.
-        let mut records = BTreeMap::<_, Vec<_>>::new();
-        for (index, interval) in intervals.into_iter().enumerate() {
-            let parent_index = blocks.get_index_of(&blocks[index].0.parent_root);
-            let removed_parent = parent_index.filter(|it| !are_kept[*it]).map(|it| blocks[it].0);
-            if let Some(interval) = interval
-                && (!are_kept[index] || removed_parent.is_some())
-            {
-                records.entry(interval).or_default().push(blocks[index]);
+        let mut are_kept = vec![true; blocks.len()];
+        for group in groups {
+            let mut indices =
+                Vec::from_iter(group.iter().flat_map(|it| &tree.block_indices[*it]).copied());
+            indices.sort_unstable();
+            let outside_parent = tree.parent_indices[indices[0]];
+            let inside_parents = indices.iter().filter_map(|it| tree.parent_indices[*it]);
+            for parent_index in inside_parents.filter(|it| Some(*it) != outside_parent) {
+                outside_child_counts[parent_index] -= 1;
             }
-            if let Some(Block { parent_root, parent_payload, .. }) = removed_parent {
-                blocks[index].0 = Block { parent_root, parent_payload, ..blocks[index].0 };
+            indices.splice(..0, outside_parent);
+            let create_candidate = |&index: &usize| {
+                let (block, has_payload) = blocks[index];
+                let parent_index =
+                    tree.parent_indices[index].and_then(|it| indices.binary_search(&it).ok());
+                let has_other_children =
+                    Some(index) == outside_parent || outside_child_counts[index] > 0;
+                let is_pinned = has_other_children || pinned_roots.contains(&block.root);
+                Candidate { block, has_payload, parent_index, is_pinned, has_other_children }
+            };
+            let candidates = indices.iter().map(create_candidate).collect();
+            let mut selection = select_kept_blocks(candidates, min_source_epoch);
+            // Without a block in memory, the cluster would not keep its parent there.
+            if outside_parent.is_some() && !selection[1..].contains(&true) {
+                selection[1] = true;
             }
+            indices.iter().zip(selection).for_each(|(index, is_kept)| are_kept[*index] &= is_kept);
+            let (mut record_blocks, mut first_roots) = (Vec::new(), Vec::new());
+            for &index in indices.iter().filter(|it| Some(**it) != outside_parent) {
+                let parent_index = tree.parent_indices[index];
+                let removed_parent =
+                    parent_index.filter(|it| !are_kept[*it]).map(|it| blocks[it].0);
+                if !are_kept[index] || removed_parent.is_some() {
+                    record_blocks.push(blocks[index]);
+                } else if parent_index == outside_parent {
+                    first_roots.push(blocks[index].0.root);
+                }
+                if let Some(Block { parent_root, parent_payload, .. }) = removed_parent {
+                    blocks[index].0 = Block { parent_root, parent_payload, ..blocks[index].0 };
+                }
+            }
+            let members = group.iter().map(|index| tree.clusters[*index].clone()).collect();
+            let record = ClusterRecord { members, blocks: encode_blocks(record_blocks) };
+            self.store_cluster(record, level + 1, first_roots);
         }
-        for (interval, record) in records {
-            let bytes = encode_blocks(record).as_ssz_bytes();
-            self.spill.get_store().add_fold(interval, self.folds.fold_count, bytes);
-        }
+        self.folds.block_count += are_kept.iter().filter(|is_kept| !**is_kept).count();
         let mut are_kept = are_kept.into_iter();
         blocks.retain(|_, _| are_kept.next() == Some(true));
+        true
     }
 
-    /// Returns the blocks of the latest fold first.
-    fn take_folded_blocks(&self, interval: FoldInterval) -> Vec<(Block, bool)> {
-        let records = self.spill.get_store().take_folds(interval).into_iter().rev();
-        let decode_record = |bytes: Vec<u8>| {
-            Vec::from_ssz_bytes(&bytes).expect("the spill store returns the written bytes")
-        };
-        records.map(decode_record).flat_map(decode_blocks).collect()
+    /// Replaces the members of `record` with a new cluster.
+    fn store_cluster(&mut self, record: ClusterRecord, level: u8, first_roots: Vec<Root>) {
+        let (store, number) = (self.spill.get_store(), self.folds.cluster_count);
+        let key = get_cluster_key(number);
+        self.folds.cluster_count += 1;
+        for member in &record.members {
+            store.set_fold(member.key, Some(number.as_ssz_bytes()));
+            self.folds.clusters.remove(&member.key);
+        }
+        store.set_fold(get_record_key(key), Some(record.as_ssz_bytes()));
+        self.folds.clusters.insert(key, Cluster { key, level, first_roots });
     }
 
-    fn restore_blocks(&mut self, restored_blocks: Vec<(Block, bool)>) {
-        metrics::counter!("cassowary_fork_choice_unfolds_total").increment(1);
-        let mut blocks = self.collect_blocks();
+    /// Replaces the clusters around the blocks of `keys` with their members. Returns the blocks of their
+    /// records, those of the outer clusters first.
+    fn unfold_clusters(&mut self, keys: impl Iterator<Item = FoldKey>) -> Vec<(Block, bool)> {
+        fn read_fold<T: Decode>(store: &dyn crate::SpillStore, key: FoldKey) -> Option<T> {
+            let bytes = store.get_fold(key)?;
+            Some(T::from_ssz_bytes(&bytes).expect("the spill store returns the written bytes"))
+        }
+        let (store, folds, mut blocks) = (self.spill.get_store(), &mut self.folds, Vec::new());
+        for key in keys.filter(|key| key.0 < folds.horizon_slot) {
+            let path = Vec::from_iter(std::iter::successors(Some(key), |key| {
+                let is_enclosed = !folds.clusters.contains_key(key);
+                is_enclosed.then(|| read_fold(store, *key))?.map(get_cluster_key)
+            }));
+            for &key in path[1..].iter().rev() {
+                // Both are missing only after a failed read, which the store reports.
+                let Some(record) = read_fold::<ClusterRecord>(store, get_record_key(key))
+                    .filter(|_| folds.clusters.remove(&key).is_some())
+                else {
+                    break;
+                };
+                [key, get_record_key(key)].into_iter().for_each(|key| store.set_fold(key, None));
+                folds.clusters.extend(record.members.into_iter().map(|it| (it.key, it)));
+                blocks.extend(decode_blocks(record.blocks));
+            }
+        }
+        blocks
+    }
+
+    fn merge_blocks(&mut self, blocks: &mut Blocks, restored_blocks: Vec<(Block, bool)>) {
+        let block_count = blocks.len();
         for (block, has_payload) in restored_blocks {
             blocks.entry(block.root).or_insert((block, has_payload)).0 = block;
         }
-        self.folds.block_count -= blocks.len() - self.tree.get_block_count();
+        self.folds.block_count -= blocks.len() - block_count;
         blocks.sort_by_cached_key(|_, (block, _)| block.slot);
-        self.replace_live_blocks(blocks);
     }
 
     fn replace_live_blocks(&mut self, blocks: Blocks) {

@@ -19,6 +19,7 @@
 mod balances;
 mod block_tree;
 mod digest;
+mod fold_clusters;
 mod fold_selection;
 mod folding;
 mod head;
@@ -41,7 +42,7 @@ mod vote_store;
 mod voters;
 
 pub use balances::BalanceList;
-pub use folding::FoldInterval;
+pub use fold_clusters::FoldKey;
 pub use head::BlockWeights;
 pub use limits::*;
 pub use messages::*;

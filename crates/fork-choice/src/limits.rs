@@ -21,10 +21,12 @@ pub const MAX_EXPIRED_GROUPS_PER_SLOT: usize = 16;
 /// Epochs before the vote window whose votes stay in memory, and likewise epochs of PTC seats. The
 /// others are spilled. A chain that finalizes has fewer.
 pub const MAX_RESIDENT_EPOCHS: usize = 8;
-/// Epochs whose folded blocks return to memory together. Summaries depend on it.
-pub const FOLD_INTERVAL_EPOCHS: u64 = 8;
-/// Intervals of one level that are folded again as one of the next. Summaries depend on it.
-pub const FOLD_INTERVAL_FANOUT: u64 = 16;
+/// The horizon of folding is a multiple of this many epochs.
+pub const HORIZON_STEP_EPOCHS: u64 = 8;
+/// The fewest blocks or clusters that are folded together. Most clusters have less than twice as many.
+pub const FOLD_CLUSTER_FANOUT: usize = 16;
+/// Old blocks whose clusters a fold has in memory at once, to add the children that have passed the horizon.
+pub const MAX_UNFOLDED_PARENTS: usize = 64;
 /// Included vote groups whose bookkeeping waits for `ForkChoice::run_deferred_work`.
 pub const MAX_DEFERRED_INCLUSIONS: usize = 32;
 /// Vote groups whose new gossip waits for the next head, to be counted in validator order.

@@ -6,20 +6,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use cassowary_types::{Decode, Encode, Root, Slot};
 
 use crate::limits::{
-    FOLD_INTERVAL_EPOCHS, FOLD_INTERVAL_FANOUT, MAX_EXPIRED_GROUPS_PER_SLOT, MAX_RESIDENT_EPOCHS,
+    FOLD_CLUSTER_FANOUT, HORIZON_STEP_EPOCHS, MAX_EXPIRED_GROUPS_PER_SLOT, MAX_RESIDENT_EPOCHS,
 };
 use crate::positions::PositionSet;
-use crate::{Committee, FoldInterval, ForkChoiceError};
+use crate::{Committee, FoldKey, ForkChoiceError};
 
 /// Holds byte strings outside fork choice. It never affects a result.
 pub trait SpillStore: Send + Sync {
     /// Returns `None` if `bytes` cannot be stored. Fork choice then keeps them in memory.
     fn write(&self, bytes: &[u8]) -> Option<Box<dyn SpilledBytes>>;
-    /// Adds a record to `interval`. A summary is valid only together with the records of its time.
-    fn add_fold(&self, interval: FoldInterval, fold_number: u64, bytes: Vec<u8>);
-    /// Removes the records of `interval`, and returns them by ascending `fold_number`.
-    fn take_folds(&self, interval: FoldInterval) -> Vec<Vec<u8>>;
-    /// Removes the records of every interval.
+    /// Writes or removes the folded data of `key`. A summary is valid only together with the data of its time.
+    fn set_fold(&self, key: FoldKey, bytes: Option<Vec<u8>>);
+    /// Returns what [`Self::set_fold`] has written.
+    fn get_fold(&self, key: FoldKey) -> Option<Vec<u8>>;
+    /// Removes the folded data of every key.
     fn remove_folds(&self);
 }
 
@@ -36,10 +36,10 @@ pub struct SpillOptions {
     pub store: Arc<dyn SpillStore>,
     /// See [`MAX_RESIDENT_EPOCHS`].
     pub resident_epoch_count: usize,
-    /// See [`FOLD_INTERVAL_EPOCHS`].
-    pub interval_epochs: u64,
-    /// See [`FOLD_INTERVAL_FANOUT`].
-    pub interval_fanout: u64,
+    /// See [`HORIZON_STEP_EPOCHS`].
+    pub horizon_step_epochs: u64,
+    /// See [`FOLD_CLUSTER_FANOUT`].
+    pub cluster_fanout: usize,
 }
 
 impl SpillOptions {
@@ -48,8 +48,8 @@ impl SpillOptions {
         Self {
             store,
             resident_epoch_count: MAX_RESIDENT_EPOCHS,
-            interval_epochs: FOLD_INTERVAL_EPOCHS,
-            interval_fanout: FOLD_INTERVAL_FANOUT,
+            horizon_step_epochs: HORIZON_STEP_EPOCHS,
+            cluster_fanout: FOLD_CLUSTER_FANOUT,
         }
     }
 }
@@ -74,16 +74,16 @@ impl Spill {
         if self.options.is_some() { MAX_EXPIRED_GROUPS_PER_SLOT } else { usize::MAX }
     }
 
-    pub fn get_interval_epochs(&self) -> u64 {
-        self.options.as_ref().map_or(u64::MAX, |options| options.interval_epochs.max(1))
+    pub fn get_horizon_step_epochs(&self) -> u64 {
+        self.options.as_ref().map_or(u64::MAX, |options| options.horizon_step_epochs.max(1))
     }
 
-    pub fn get_interval_fanout(&self) -> u64 {
-        self.options.as_ref().map_or(0, |options| options.interval_fanout).max(2)
+    pub fn get_cluster_fanout(&self) -> usize {
+        self.options.as_ref().map_or(0, |options| options.cluster_fanout).max(2)
     }
 
     pub fn get_store(&self) -> &dyn SpillStore {
-        &*self.options.as_ref().expect("no interval ends without spill options").store
+        &*self.options.as_ref().expect("folding needs spill options").store
     }
 
     pub fn write<T: Encode>(&self, records: Vec<T>) -> Option<Box<dyn SpilledBytes>> {

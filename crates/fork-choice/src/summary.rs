@@ -3,21 +3,22 @@
 use cassowary_types::{Decode, Encode, Root, Slot};
 
 use crate::digest::SetDigest;
+use crate::fold_clusters::Cluster;
 use crate::folding::{BlockRecord, decode_blocks, encode_blocks};
 use crate::latest_votes::IncludedVotes;
 use crate::vote_store::OwnedVote;
-use crate::{FoldInterval, ForkChoice, ForkChoiceError, Vote};
+use crate::{ForkChoice, ForkChoiceError, Vote};
 
 #[derive(ssz_derive::Encode, ssz_derive::Decode)]
 struct Summary {
     horizon_slot: Slot,
     folded_block_count: u64,
-    fold_count: u64,
+    cluster_count: u64,
     tree_digest: [u8; 32],
     blocks: Vec<BlockRecord>,
     included_votes: IncludedVotes,
     including_roots: Vec<Root>,
-    unfolded_intervals: Vec<FoldInterval>,
+    clusters: Vec<Cluster>,
 }
 
 impl ForkChoice {
@@ -29,12 +30,12 @@ impl ForkChoice {
         let summary = Summary {
             horizon_slot: self.folds.horizon_slot,
             folded_block_count: self.folds.block_count as u64,
-            fold_count: self.folds.fold_count,
+            cluster_count: self.folds.cluster_count,
             tree_digest: self.tree.digest.to_bytes(),
             blocks: encode_blocks(self.tree.iter_blocks()),
             included_votes: self.votes.latest.export_included_votes(),
             including_roots: indices.into_iter().map(|index| self.tree.get_root(index)).collect(),
-            unfolded_intervals: self.folds.unfolded_intervals.iter().copied().collect(),
+            clusters: self.folds.clusters.values().cloned().collect(),
         };
         self.spill.check_reads()?;
         Ok(summary.as_ssz_bytes())
@@ -49,10 +50,10 @@ impl ForkChoice {
         self.tree.replace_blocks(decode_blocks(summary.blocks));
         self.votes.raise_view_slot(self.tree.get_highest_slot(), &self.tree);
         self.votes.latest = summary.included_votes.into();
-        self.folds.fold_count = summary.fold_count;
+        self.folds.cluster_count = summary.cluster_count;
         self.folds.horizon_slot = summary.horizon_slot;
         self.folds.block_count = summary.folded_block_count as usize;
-        self.folds.unfolded_intervals = summary.unfolded_intervals.into_iter().collect();
+        self.folds.clusters = summary.clusters.into_iter().map(|it| (it.key, it)).collect();
         Ok(summary.including_roots)
     }
 

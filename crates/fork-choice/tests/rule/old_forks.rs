@@ -1,7 +1,9 @@
-//! What forks of old blocks keep in memory, with the node's fold intervals.
+//! What forks of old blocks keep in memory, with the node's fanout.
+
+use std::collections::HashMap;
 
 use cassowary_fork_choice::{Block, ForkChoice, SpillOptions};
-use cassowary_types::{PayloadStatus, Slot};
+use cassowary_types::{PayloadStatus, Root, Slot, get_root_prefix};
 
 use crate::harness::{Network, make_genesis_anchor, make_root};
 use crate::spilling::create_memory_store;
@@ -11,62 +13,78 @@ fn count_resident_blocks(fork_choice: &ForkChoice) -> usize {
     statistics.live_block_count - statistics.folded_block_count
 }
 
-/// Returns a folded chain of `slot_count` slots, each with a block and a fork of the block at
-/// `get_parent_slot(slot)`. Its head and digest must equal those of an unfolded fork choice.
-fn fold_chain_with_forks(slot_count: Slot, get_parent_slot: fn(Slot) -> Slot) -> ForkChoice {
+/// Returns the parent's root and the slot of the fork that is added in a slot.
+type GetFork = fn(Slot) -> (Root, Slot);
+
+fn make_fork_root(slot: Slot) -> Root {
+    make_root(slot << 32)
+}
+
+/// Adds a block and a fork in each of `slot_count` slots, and folds when a node would. Returns the most
+/// blocks that were in memory. Each head and digest must equal those of an unfolded fork choice.
+fn measure_peak_block_count(slot_count: Slot, get_fork: GetFork) -> usize {
     let anchor = make_genesis_anchor(make_root(0));
     let balances = [(anchor.checkpoint, vec![1])].into();
     let network = Network { parameters: Default::default(), anchor, balances };
     let options = SpillOptions::new(create_memory_store(&Default::default()));
     let mut folded = ForkChoice::with_spill(network.parameters, anchor, Some(options)).unwrap();
     let mut expected = network.start_fork_choice();
+    let (mut slots, mut peak_count, mut due_count) = (HashMap::from([(make_root(0), 0)]), 0, 2048);
     for slot in 1..=slot_count {
-        for (number, parent_slot) in [(slot, slot - 1), (slot << 32, get_parent_slot(slot))] {
+        let blocks = [
+            (make_root(slot), (make_root(slot - 1), slot)),
+            (make_fork_root(slot), get_fork(slot)),
+        ];
+        for (root, (parent_root, slot)) in blocks {
             let block = Block {
-                root: make_root(number),
-                parent_root: make_root(parent_slot),
+                root,
+                parent_root,
                 slot,
                 parent_payload: PayloadStatus::Empty,
                 justified: anchor.checkpoint,
                 finalized: anchor.checkpoint,
                 unrealized_justified: anchor.checkpoint,
             };
+            slots.insert(root, slot);
             folded.add_block(block, &[]).unwrap();
+            folded.unfold_named_blocks(|root| slots.get(&root).copied());
             expected.add_block(block, &[]).unwrap();
         }
-    }
-    folded.fold_old_blocks(512);
-    let describe = |it: &mut ForkChoice| (network.get_head(it, slot_count), it.get_view_digest());
-    assert_eq!(describe(&mut folded), describe(&mut expected));
-    folded
-}
-
-#[test]
-fn short_forks_leave_memory_and_old_forks_keep_only_themselves_and_their_parents() {
-    for slot_count in [15_000, 30_000] {
-        let count_blocks = |get_parent_slot| {
-            count_resident_blocks(&fold_chain_with_forks(slot_count, get_parent_slot))
-        };
-        let base_count = count_blocks(|slot| slot - 1);
-        assert!(base_count < 2048, "{base_count} blocks after {slot_count} short forks");
-        let cases = [(count_blocks(|_| 0), 1), (count_blocks(|slot| slot / 2), slot_count / 2)];
-        for (resident_count, parent_count) in cases {
-            assert!(
-                resident_count <= base_count + (slot_count + parent_count) as usize,
-                "{resident_count} blocks after {slot_count} forks of old blocks"
-            );
+        peak_count = peak_count.max(count_resident_blocks(&folded));
+        if count_resident_blocks(&folded) >= due_count {
+            folded.fold_old_blocks(512);
+            due_count = count_resident_blocks(&folded) + 1024;
         }
+        let describe = |it: &mut ForkChoice| (network.get_head(it, slot), it.get_view_digest());
+        assert_eq!(describe(&mut folded), describe(&mut expected), "slot {slot}");
+    }
+    peak_count
+}
+
+/// K40
+#[test]
+fn forks_of_old_blocks_leave_memory() {
+    let cases: [(&str, GetFork); 6] = [
+        ("the previous block", |slot| (make_root(slot - 1), slot)),
+        ("genesis", |slot| (make_root(0), slot)),
+        ("genesis, with an old slot", |_| (make_root(0), 1)),
+        ("the block at half the slot", |slot| (make_root(slot / 2), slot)),
+        ("that block, with an old slot", |slot| (make_root(slot / 2), slot / 2 + 1)),
+        ("the fork at half the slot", |slot| match slot {
+            1 => (make_root(0), 1),
+            _ => (make_fork_root(slot / 2), slot),
+        }),
+    ];
+    for (parent, get_fork) in cases {
+        let peak_count = measure_peak_block_count(10_000, get_fork);
+        assert!(peak_count < 4096, "{peak_count} blocks with forks of {parent}");
     }
 }
 
-/// Each test passes only while its bug shows. `docs/known-issues.md` lists them.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "forks of old blocks stay in memory")]
-    fn forks_of_old_blocks_leave_memory() {
-        let resident_count = count_resident_blocks(&fold_chain_with_forks(8000, |slot| slot / 2));
-        assert!(resident_count < 4096, "forks of old blocks stay in memory");
-    }
+/// Hundreds of different parents have a child that passes the horizon in one fold.
+#[test]
+fn forks_of_random_old_blocks_leave_memory() {
+    let get_fork: GetFork = |slot| (make_root(get_root_prefix(make_fork_root(slot)) % slot), slot);
+    let peak_count = measure_peak_block_count(3500, get_fork);
+    assert!(peak_count < 4608, "{peak_count} blocks");
 }

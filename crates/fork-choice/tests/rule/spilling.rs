@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use cassowary_fork_choice::{
-    FoldInterval, ForkChoice, ForkChoiceError, SpillOptions, SpillStore, SpilledBytes,
+    FoldKey, ForkChoice, ForkChoiceError, SpillOptions, SpillStore, SpilledBytes,
 };
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -19,7 +19,7 @@ pub struct Controls {
     is_full: AtomicBool,
     is_unreadable: AtomicBool,
     read_count: AtomicUsize,
-    folds: Mutex<BTreeMap<(FoldInterval, u64), Vec<u8>>>,
+    folds: Mutex<BTreeMap<FoldKey, Vec<u8>>>,
 }
 
 struct MemoryStore(Arc<Controls>);
@@ -31,18 +31,16 @@ impl SpillStore for MemoryStore {
         (!is_full).then(|| Box::new(MemoryBytes(self.0.clone(), bytes.into())) as _)
     }
 
-    fn add_fold(&self, interval: FoldInterval, fold_number: u64, bytes: Vec<u8>) {
-        self.0.folds.lock().unwrap().insert((interval, fold_number), bytes);
+    fn set_fold(&self, key: FoldKey, bytes: Option<Vec<u8>>) {
+        let mut folds = self.0.folds.lock().unwrap();
+        _ = match bytes {
+            Some(bytes) => folds.insert(key, bytes),
+            None => folds.remove(&key),
+        };
     }
 
-    fn take_folds(&self, interval: FoldInterval) -> Vec<Vec<u8>> {
-        self.0
-            .folds
-            .lock()
-            .unwrap()
-            .extract_if(.., |key, _| key.0 == interval)
-            .map(|it| it.1)
-            .collect()
+    fn get_fold(&self, key: FoldKey) -> Option<Vec<u8>> {
+        self.0.folds.lock().unwrap().get(&key).cloned()
     }
 
     fn remove_folds(&self) {
@@ -69,8 +67,8 @@ pub fn start_spilling(
     let options = SpillOptions {
         store: create_memory_store(controls),
         resident_epoch_count: resident_count,
-        interval_epochs: 3,
-        interval_fanout: 2,
+        horizon_step_epochs: 3,
+        cluster_fanout: 2 + 2 * resident_count,
     };
     ForkChoice::with_spill(network.parameters, network.anchor, Some(options)).unwrap()
 }

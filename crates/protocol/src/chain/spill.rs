@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use cassowary_fork_choice::{FoldInterval, SpillStore, SpilledBytes};
+use cassowary_fork_choice::{FoldKey, SpillStore, SpilledBytes};
 use cassowary_storage::{BlockKey, ChainStore, Column};
 use cassowary_types::Root;
 
@@ -14,14 +14,6 @@ pub struct TableSpill {
 struct SpilledEntry {
     store: ChainStore,
     key: BlockKey,
-}
-
-fn pack_numbers(numbers: [u64; 2]) -> Root {
-    Root::left_padding_from(numbers.map(u64::to_be_bytes).as_flattened())
-}
-
-fn get_fold_key(interval: FoldInterval, fold_number: u64) -> BlockKey {
-    (interval.start_slot, pack_numbers([interval.slot_count, fold_number]))
 }
 
 impl TableSpill {
@@ -37,23 +29,20 @@ impl SpillStore for TableSpill {
         let (table, number) =
             (self.store.get_table(), self.next_number.fetch_add(1, Ordering::Relaxed));
         // Under the newest slot, the entry usually stays in memory until the horizon passes it.
-        let key = (table.get_newest_slot(), pack_numbers([0, number]));
+        let key = (table.get_newest_slot(), Root::left_padding_from(&number.to_be_bytes()));
         table.insert(Column::Spill, key, &bytes.to_vec());
         Some(Box::new(SpilledEntry { store: self.store.clone(), key }))
     }
 
-    fn add_fold(&self, interval: FoldInterval, fold_number: u64, bytes: Vec<u8>) {
-        self.store.get_table().insert(Column::Fold, get_fold_key(interval, fold_number), &bytes);
+    fn set_fold(&self, key: FoldKey, bytes: Option<Vec<u8>>) {
+        match bytes {
+            Some(bytes) => self.store.get_table().insert(Column::Fold, key, &bytes),
+            None => self.store.get_table().remove(Column::Fold, key),
+        }
     }
 
-    fn take_folds(&self, interval: FoldInterval) -> Vec<Vec<u8>> {
-        let (table, slot) = (self.store.get_table(), interval.start_slot);
-        let key_range = get_fold_key(interval, 0)..get_fold_key(interval, u64::MAX);
-        let keys =
-            table.iter_keys(Column::Fold, slot..slot + 1).filter(|it| key_range.contains(it));
-        let take_record =
-            |key| table.get(Column::Fold, key).inspect(|_| table.remove(Column::Fold, key));
-        keys.filter_map(take_record).collect()
+    fn get_fold(&self, key: FoldKey) -> Option<Vec<u8>> {
+        self.store.get_table().get(Column::Fold, key)
     }
 
     fn remove_folds(&self) {

@@ -19,7 +19,7 @@ pub const SUMMARY_PREFIX: &str = "summary-";
 /// The files of one summary are equal, and have consecutive numbers from a multiple of this count on.
 const SUMMARY_COPY_COUNT: u64 = 2;
 /// Covers the runs and the chain's part too. A summary of another version is ignored.
-pub const SUMMARY_FORMAT_VERSION: u64 = 4;
+pub const SUMMARY_FORMAT_VERSION: u64 = 5;
 
 #[derive(Clone, Copy, ssz_derive::Encode, ssz_derive::Decode)]
 pub struct LogPosition {
