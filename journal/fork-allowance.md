@@ -48,7 +48,7 @@ test's tip needed 399. An endorsement now refills the whole budget.
 ## What remains
 
 An endorsement looks two epochs ahead. A run of more than 32 blocks that carries under an eighth of a committee's votes a block, and whose slots already have two
-blocks, still draws on the allowance. Honest proposers do not build such a run. Honest validators move to one only if the equivocators' votes outweigh those of their own branch. For it to win
+blocks, needs the [sync committee's endorsement](bugs/K24-branch-without-votes-waits-for-allowance.md#the-fix). Honest proposers do not build such a run. Honest validators move to one only if the equivocators' votes outweigh those of their own branch. For it to win
 against a second side as well, the equivocators need over a quarter of the stake.
 
 Validators can save their votes of many epochs without finality and use them at once. That does not raise the bound on blocks, but each use refills the regeneration

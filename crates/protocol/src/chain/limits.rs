@@ -96,6 +96,8 @@ pub const ENDORSED_BLOCKS_PER_SLOT: u64 = 8;
 pub const MAX_ENDORSING_VOTES: usize = 128;
 /// Endorsed blocks that are remembered until their import: those of all queued responses.
 pub const MAX_ENDORSED_ROOTS: usize = 1024;
+/// Blocks of one peer's branch that wait for the sync committee's endorsement, at 8 bytes each: two periods.
+pub const MAX_SCANNED_BLOCKS: usize = 16_384;
 
 /// Restorations of a running node's chain after the same damage. One more in the same epoch stops the node.
 pub const MAX_REPAIRS_PER_EPOCH: usize = 4;

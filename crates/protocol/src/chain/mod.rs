@@ -3,6 +3,7 @@
 //! A block is *imported* if it is the finalized block or a valid descendant, and *connected* if every
 //! payload that its chain builds on is stored. Fork choice counts only connected blocks.
 
+mod branch_scan;
 mod connection;
 mod contexts;
 mod damaged_blocks;
@@ -44,6 +45,8 @@ use cassowary_types::{
     BeaconBlockHeader, Checkpoint, Epoch, Head, NetworkConfig, Root, Slot, ValidatorIndex,
 };
 
+use self::branch_scan::SeatEndorsements;
+pub use self::branch_scan::{BranchScan, ScanOutcome};
 pub use self::durability::SyncMode;
 use self::durability::UnsyncedPayloads;
 use self::endorsement::Endorsements;
@@ -90,6 +93,7 @@ pub struct Chain {
     has_lost_votes: bool,
     surplus: SurplusTokenBucket,
     endorsements: Endorsements,
+    seat_endorsements: SeatEndorsements,
     /// The results of `verify_ahead`, for the next calls of `import_block`.
     verified_blocks: VecDeque<VerifiedBlock>,
     shufflings: RecentMap<(Root, Epoch), Shuffling>,

@@ -134,6 +134,7 @@ impl Chain {
             has_lost_votes: false,
             surplus: Default::default(),
             endorsements: Default::default(),
+            seat_endorsements: Default::default(),
             verified_blocks: VecDeque::new(),
             shufflings: RecentMap::new("shufflings", MAX_CACHED_SHUFFLINGS),
             subnets: RecentMap::new("subnets", MAX_CACHED_SHUFFLINGS),

@@ -80,6 +80,7 @@ impl Chain {
         let mut later_blocks = self.tree.iter_from(header.slot);
         if later_blocks.nth(slot_count - 1).is_none_or(|block| block.slot > header.slot)
             || self.endorsements.contains(root)
+            || self.seat_endorsements.contains(root)
         {
             return false;
         }

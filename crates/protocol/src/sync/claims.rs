@@ -12,7 +12,7 @@ use super::history_gap::GapProof;
 use super::limits::*;
 use super::messages::{BlocksRequest, Leaf, Status, VoteSummary, get_short_id, summarize_votes};
 use super::start_search::{Probe, StartSearch};
-use crate::chain::{Chain, MissingPayload};
+use crate::chain::{BranchScan, Chain, MissingPayload};
 use crate::import::Importer;
 use crate::votes::RepairCursors;
 
@@ -57,6 +57,8 @@ pub struct PeerClaims {
     /// Whether its last finalized blocks did not continue those of another peer.
     is_on_other_chain: bool,
     pub start_search: StartSearch,
+    /// The chain of its head, while a limit refuses its first block. The next response continues it.
+    pub scan: Option<BranchScan>,
     /// From the last `start_search` that found no slot.
     pub gap_proof: Option<GapProof>,
     /// Payloads that the peer did not have. They are skipped until all others have been requested.
@@ -135,6 +137,11 @@ impl PeerClaims {
         self.status.finalized.epoch
     }
 
+    /// Returns whether `block` is the peer's finalized one.
+    pub fn has_finalized_block(&self, block: Leaf) -> bool {
+        self.status.finalized.root == block.root
+    }
+
     pub fn get_head_slot(&self) -> Slot {
         self.status.leaves.first().map_or(0, |head| head.slot)
     }
@@ -149,6 +156,7 @@ impl PeerClaims {
 
     /// Drops the claim that led to a failed request for `subject`.
     pub fn record_failure(&mut self, class: FetchClass, subject: &FetchRequest) {
+        self.scan.take_if(|_| class == FetchClass::HeadBlocks);
         match subject {
             FetchRequest::Blocks(request) if class == FetchClass::OtherBlocks => {
                 self.block_targets.retain(|target| target.root != request.target);
@@ -198,6 +206,11 @@ impl PeerClaims {
         let missing_head = (self.status.leaves.first().copied())
             .filter(|head| is_missing(*head, chain))
             .filter(|_| !self.failed_classes.contains(&FetchClass::HeadBlocks));
+        if query.class == FetchClass::HeadBlocks
+            && let Some(request) = self.build_scan_request(missing_head, chain)
+        {
+            return Selection::Request(request);
+        }
         // The head's blocks then join the queue, and their votes cover the last finalized ones.
         let is_finality_queued = query.queued_count > 0
             && !self.is_on_other_chain
@@ -247,6 +260,33 @@ impl PeerClaims {
             (FetchClass::OtherPayloads, None) => self.offer_other_payloads(query, chain),
             (FetchClass::Votes, None) => self.offer_votes(query, importer),
         }
+    }
+
+    /// Returns the request for the blocks that follow `scan`. It ends a scan that has become obsolete.
+    fn build_scan_request(
+        &mut self,
+        missing_head: Option<Leaf>,
+        chain: &Chain,
+    ) -> Option<FetchRequest> {
+        let (slot, root) = self.scan.as_ref()?.last_block;
+        let max_count = MAX_BLOCKS_PER_REQUEST as u64;
+        let Some(head) = missing_head.filter(|head| head.slot > slot && !chain.has_block(root))
+        else {
+            self.scan = None;
+            return None;
+        };
+        let finalized = self.status.finalized;
+        Some(match slot < get_start_slot(finalized.epoch) && root != finalized.root {
+            true => FetchRequest::FinalizedBlocks(FinalizedBlocksRequest {
+                start_slot: slot + 1,
+                max_count,
+            }),
+            false => FetchRequest::Blocks(BlocksRequest {
+                target: head.root,
+                known_roots: vec![root],
+                max_count,
+            }),
+        })
     }
 
     fn offer_finalized_blocks(&mut self, query: &Query, chain: &Chain) -> Selection<FetchRequest> {

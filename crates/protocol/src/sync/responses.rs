@@ -16,9 +16,9 @@ use cassowary_types::{
 use super::Sync;
 use super::fetch_class::{Encoding, FetchClass, FetchRequest};
 use super::fetches::Fetch;
-use super::limits::{BLOCKS_PER_QUEUE_WEIGHT, RESPONSE_TARGET_BYTES};
+use super::limits::{BLOCKS_PER_QUEUE_WEIGHT, MAX_BLOCKS_PER_REQUEST, RESPONSE_TARGET_BYTES};
 use super::messages::{Body, Leaf, PayloadPieceRequest};
-use crate::chain::{Chain, ImportOutcome};
+use crate::chain::{BranchScan, Chain, ImportOutcome, ScanOutcome};
 use crate::import::{Admission, Context, Dependency, Importer, Source};
 
 /// Why a response did not fulfil its request.
@@ -57,6 +57,8 @@ pub struct BlockResponse {
     new_count: usize,
     /// The last block that is imported.
     last_block: Option<Leaf>,
+    /// Its blocks, if a limit has refused the first and only later ones can endorse it.
+    scan: Option<BranchScan>,
 }
 
 /// An empty item takes eight times its encoding in memory, so the count is checked first.
@@ -133,7 +135,7 @@ impl Sync {
                 Err(failure) => Err(failure),
             },
             (Ok(body), FetchRequest::Blocks(_) | FetchRequest::FinalizedBlocks(_)) => {
-                match self.queue_blocks(&fetch, body, &importer.chain, context.now) {
+                match self.queue_blocks(&fetch, body, &mut importer.chain, context.now) {
                     Ok(()) => return Ok(()),
                     Err(failure) => Err(failure),
                 }
@@ -146,7 +148,7 @@ impl Sync {
         &mut self,
         fetch: &Fetch,
         mut response: Bytes,
-        chain: &Chain,
+        chain: &mut Chain,
         now: Timestamp,
     ) -> Result<(), Failure> {
         if fetch.encoding == Encoding::Compressed {
@@ -155,6 +157,21 @@ impl Sync {
         }
         let (mut bodies, last_block) = decode_blocks(&response, fetch)?;
         self.fetches.record_item_count(fetch, bodies.len());
+        let claims =
+            self.claims.get_mut(&fetch.peer).filter(|_| fetch.class == FetchClass::HeadBlocks);
+        if let Some(scan) = claims.and_then(|claims| claims.scan.take()) {
+            let blocks = bodies.iter().map(|body| Decode::from_ssz_bytes(body));
+            let blocks = blocks.collect::<Result<Vec<_>, _>>()?;
+            // A peer could otherwise take a round trip for each block. Its finalized ones can end anywhere.
+            let is_full = blocks.len() == MAX_BLOCKS_PER_REQUEST
+                || response.len() >= RESPONSE_TARGET_BYTES
+                || self.claims[&fetch.peer].has_finalized_block(last_block);
+            return Err(match chain.continue_scan(scan, &blocks) {
+                ScanOutcome::Endorsed => Failure::Obsolete,
+                ScanOutcome::Unfinished(scan) if is_full => self.store_scan(fetch.peer, scan),
+                _ => Failure::BlockNotImported,
+            });
+        }
         if self.is_probe(fetch) {
             self.record_gap_proof(fetch, &bodies, chain, now);
         } else {
@@ -167,10 +184,27 @@ impl Sync {
         let queue_weight = (response.len().div_ceil(RESPONSE_TARGET_BYTES))
             .max(bodies.len().div_ceil(BLOCKS_PER_QUEUE_WEIGHT));
         let (fetch, bodies) = (fetch.clone(), bodies.into());
-        let response =
-            BlockResponse { fetch, queue_weight, bodies, new_count: 0, last_block: None };
+        let response = BlockResponse {
+            fetch,
+            queue_weight,
+            bodies,
+            new_count: 0,
+            last_block: None,
+            scan: None,
+        };
         self.block_responses.push_back(response);
         Ok(())
+    }
+
+    /// Lets the next request to `peer` continue `scan`, unless that has reached its head. Returns the fetch's result.
+    fn store_scan(&mut self, peer: PeerId, scan: BranchScan) -> Failure {
+        match self.claims.get_mut(&peer).filter(|it| scan.last_block.0 < it.get_head_slot()) {
+            Some(claims) => {
+                claims.scan = Some(scan);
+                Failure::Obsolete
+            }
+            None => Failure::BlockNotImported,
+        }
     }
 
     /// Returns how many of the first `bodies` the queue has had, as after a hedged request. The head's blocks
@@ -286,9 +320,10 @@ impl Sync {
             Err(_) => self.authentication.discard_results(),
         }
         if (result.is_err() || response.bodies.is_empty())
-            && let Some(BlockResponse { fetch, new_count, last_block, .. }) =
+            && let Some(BlockResponse { fetch, new_count, last_block, scan, .. }) =
                 self.block_responses.remove(index)
         {
+            let result = scan.map_or(result, |scan| Err(self.store_scan(fetch.peer, scan)));
             // The votes that endorse a response's last blocks are in the next one.
             let is_truncated = matches!(result, Err(Failure::BlockNotImported)) && new_count > 0;
             let result = if is_truncated { Ok(()) } else { result }.and_then(|()| {
@@ -440,6 +475,23 @@ impl BlockResponse {
         self.bodies.iter().take(max_count).map(|body| Decode::from_ssz_bytes(body)).collect()
     }
 
+    /// Returns whether votes or sync committee seats have endorsed the next block, which a limit has refused.
+    fn endorse_next_blocks(&mut self, importer: &mut Importer) -> Result<bool, Failure> {
+        let blocks = self.decode_next_blocks(usize::MAX)?;
+        if importer.endorse_blocks(&blocks, self.fetch.peer)? {
+            return Ok(true);
+        }
+        match (self.fetch.class == FetchClass::HeadBlocks)
+            .then(|| importer.chain.begin_scan(&blocks))
+        {
+            Some(ScanOutcome::Endorsed) => return Ok(true),
+            // After new blocks, the next response begins with the refused one, and usually has its votes.
+            Some(ScanOutcome::Unfinished(scan)) if self.new_count == 0 => self.scan = Some(scan),
+            _ => {}
+        }
+        Ok(false)
+    }
+
     /// `authenticated` has the next blocks, or none.
     fn import_next_blocks(
         &mut self,
@@ -465,10 +517,7 @@ impl BlockResponse {
             let slot = block.message.slot;
             let has_child = self.bodies.len() > 1;
             let mut import = importer.import_block(block.clone(), source, has_child, context)?;
-            if import.needs_endorsement
-                && importer
-                    .endorse_blocks(&self.decode_next_blocks(usize::MAX)?, self.fetch.peer)?
-            {
+            if import.needs_endorsement && self.endorse_next_blocks(importer)? {
                 import = importer.import_block(block.clone(), source, has_child, context)?;
             }
             if let Admission::Invalid(reason) = import.admission {

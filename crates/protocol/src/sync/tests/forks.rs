@@ -7,7 +7,7 @@ use cassowary_types::{PayloadStatus, SignedBeaconBlock};
 
 use super::*;
 use crate::chain::limits::ENDORSED_BLOCKS_PER_SLOT;
-use crate::chain::{Chain, IgnoreReason, ImportOutcome};
+use crate::chain::{Chain, IgnoreReason, ImportOutcome, ScanOutcome};
 use crate::sync::fetch_class::FetchRequest;
 
 const HEAL_SLOT: Slot = 400;
@@ -71,6 +71,57 @@ fn used_up_allowance_does_not_delay_a_chain_with_votes() {
         seconds
     });
     assert!(seconds[1] < seconds[0] + 0.5, "{seconds:?}");
+}
+
+/// Builds blocks up to `HEAL_SLOT`. Nobody has signed the first `unsigned_count`, and `participation` the others.
+fn build_chain_after_unsigned_run(unsigned_count: Slot, participation: f64) -> Vec<BuiltBlock> {
+    let mut builder = create_builder();
+    Vec::from_iter((1..=HEAL_SLOT).map(|slot| {
+        let participation = if slot > unsigned_count + 1 { participation } else { 0.0 };
+        let options =
+            BlockOptions { participation, sync_participation: participation, ..Default::default() };
+        builder.build_block(&options).unwrap()
+    }))
+}
+
+/// K24
+#[test]
+fn used_up_allowance_does_not_delay_a_chain_that_begins_without_votes() {
+    for (unsigned_count, participation) in
+        [(100, 0.5), (200, 0.5), (300, 0.5), (390, 0.2), (290, 1.0)]
+    {
+        let blocks = build_chain_after_unsigned_run(unsigned_count, participation);
+        let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
+        flood_with_forks(&mut network.client);
+        network.add_peers(1, Behaviour::Honest);
+        // A quarter of a slot.
+        (0..300).for_each(|_| network.run_step());
+        assert!(network.has_server_head(), "{unsigned_count} blocks without votes");
+    }
+}
+
+#[test]
+fn seats_that_sign_many_branches_endorse_a_bounded_number_of_blocks() {
+    let chain = &mut Host::new(100, &[]).importer.chain;
+    chain.precompute(101).unwrap();
+    let build_branch = |graffiti_byte| {
+        let (mut builder, graffiti) = (create_builder(), Root::repeat_byte(graffiti_byte));
+        let options = BlockOptions { graffiti, participation: 0.0, ..Default::default() };
+        list_blocks(&Vec::from_iter((0..50).map(|_| builder.build_block(&options).unwrap())))
+    };
+    let mut forged = build_branch(0);
+    Arc::make_mut(&mut forged[49]).message.body.sync_aggregate =
+        forged[48].message.body.sync_aggregate.clone();
+    assert!(matches!(chain.begin_scan(&forged), ScanOutcome::Failed));
+    forged.remove(10);
+    assert!(matches!(chain.begin_scan(&forged[..20]), ScanOutcome::Failed));
+    let mut is_endorsed = |graffiti_byte| {
+        matches!(chain.begin_scan(&build_branch(graffiti_byte)), ScanOutcome::Endorsed)
+    };
+    // A repeated branch uses no seat again.
+    assert_eq!((0..5).filter(|_| is_endorsed(0)).count(), 1);
+    let branch_count = 1 + (1..40).filter(|byte| is_endorsed(*byte)).count() as u64;
+    assert_eq!(branch_count * 50, 100 * ENDORSED_BLOCKS_PER_SLOT);
 }
 
 #[test]
@@ -263,14 +314,11 @@ mod known_issues {
         assert!(fork_count <= max_count, "claimed heads exceed the fork budget: {fork_count}");
     }
 
+    /// K24
     #[test]
     #[should_panic(expected = "the winning branch takes over two slots")]
-    fn used_up_allowance_does_not_delay_a_chain_that_begins_without_votes() {
-        let mut builder = create_builder();
-        let blocks = Vec::from_iter((1..=HEAL_SLOT).map(|slot| {
-            let participation = if slot > 200 { 0.5 } else { 0.0 };
-            builder.build_block(&BlockOptions { participation, ..Default::default() }).unwrap()
-        }));
+    fn used_up_allowance_does_not_delay_a_chain_that_few_seats_have_signed() {
+        let blocks = build_chain_after_unsigned_run(300, 0.03);
         let mut network = Network::new(&blocks, FAST_BYTES_PER_SECOND);
         flood_with_forks(&mut network.client);
         network.add_peers(1, Behaviour::Honest);
