@@ -39,6 +39,8 @@ struct Budgets {
     gossip: Slot,
     /// What `extend_requested_budget` can add.
     extension: Slot,
+    /// What takes an eighth of a slot. The minimums of the others can exceed it.
+    affordable: Slot,
 }
 
 #[derive(Debug)]
@@ -66,6 +68,10 @@ pub struct States {
     fork_budget: ForkBudget,
     /// Whether `charge` also draws on `fork_budget`.
     pub is_fork_work: bool,
+    /// The slots that were charged for fork work and for other requested votes, less `Budgets::affordable` for each
+    /// slot since. Reading a state or shuffling cannot be interrupted, so later slots repay it.
+    recent_fork_slots: Slot,
+    recent_vote_slots: Slot,
 }
 
 /// Returns whether the middle half of the `gap` slots before `slot` has no imported block.
@@ -84,7 +90,15 @@ impl Budgets {
         let gossip =
             (affordable_slots / 8).clamp(MIN_GOSSIP_REGENERATION_SLOTS, GOSSIP_REGENERATION_SLOTS);
         let extension = 8 * affordable_slots;
-        Self { requested, forks: requested, requested_votes: requested, gossip, extension }
+        let affordable = affordable_slots.max(1);
+        Self {
+            requested,
+            forks: requested,
+            requested_votes: requested,
+            gossip,
+            extension,
+            affordable,
+        }
     }
 }
 
@@ -107,6 +121,8 @@ impl States {
             budgets,
             fork_budget: ForkBudget::default(),
             is_fork_work: false,
+            recent_fork_slots: 0,
+            recent_vote_slots: 0,
         }
     }
 
@@ -121,8 +137,14 @@ impl States {
 
     /// Refills the budgets if the clock's slot changed, in either direction.
     pub fn set_current_slot(&mut self, current_slot: Slot) {
-        if std::mem::replace(&mut self.budget_slot, current_slot) != current_slot {
+        let elapsed_slots =
+            std::mem::replace(&mut self.budget_slot, current_slot).abs_diff(current_slot);
+        if elapsed_slots > 0 {
             self.budgets = self.full_budgets;
+            for slot_count in [&mut self.recent_fork_slots, &mut self.recent_vote_slots] {
+                *slot_count = slot_count
+                    .saturating_sub(elapsed_slots.saturating_mul(self.budgets.affordable));
+            }
             self.fork_budget.refill_until(current_slot);
             metrics::gauge!("cassowary_chain_fork_budget_slots")
                 .set(self.fork_budget.count_remaining() as f64);
@@ -165,7 +187,7 @@ impl States {
             if origin == Origin::Requested && !is_outage(tree, slot, gap) {
                 self.extend_requested_budget(tree, slot, gap);
             }
-            self.charge(origin, gap)?
+            self.charge(origin, gap.min(self.count_affordable_slots(origin)))?
         };
         let mut state = BeaconState::clone(&base_state);
         process_slots(&mut state, base_state.get_slot() + granted_gap, &self.config)?;
@@ -296,10 +318,25 @@ impl States {
         Ok(state)
     }
 
+    /// Returns how much the current work for `origin` can still take before it delays the node's duties.
+    fn count_affordable_slots(&self, origin: Origin) -> Slot {
+        match origin {
+            Origin::Local | Origin::Requested => Slot::MAX,
+            _ if self.is_fork_work => {
+                self.budgets.affordable.saturating_sub(self.recent_fork_slots)
+            }
+            Origin::RequestedVotes => {
+                self.budgets.affordable.saturating_sub(self.recent_vote_slots)
+            }
+            Origin::Fork | Origin::Gossip => Slot::MAX,
+        }
+    }
+
     /// Returns the part of the fork budget that `origin` may use in this slot.
     pub fn count_fork_budget(&self, origin: Origin) -> Slot {
         let count = self.fork_budget.count_remaining();
         match origin {
+            _ if self.recent_fork_slots >= self.budgets.affordable => 0,
             Origin::Gossip => {
                 count.saturating_sub(MAX_FORK_BUDGET_SLOTS / 2).min(self.budgets.gossip)
             }
@@ -310,6 +347,7 @@ impl States {
     /// Charges a block that has been applied, or whose replay the budget has interrupted.
     pub fn charge_fork_block(&mut self, origin: Origin) {
         self.fork_budget.charge(FORK_BLOCK_SLOTS);
+        self.recent_fork_slots += FORK_BLOCK_SLOTS;
         if origin == Origin::Gossip {
             self.budgets.gossip = self.budgets.gossip.saturating_sub(FORK_BLOCK_SLOTS);
         }
@@ -317,7 +355,8 @@ impl States {
 
     /// Takes up to `slot_count` from the budget of `origin` and returns the amount taken.
     pub fn charge(&mut self, origin: Origin, slot_count: Slot) -> Result<Slot, LookupError> {
-        let has_fork_budget = !self.is_fork_work || self.count_fork_budget(origin) > 0;
+        let is_affordable = self.count_affordable_slots(origin) > 0
+            && (!self.is_fork_work || self.count_fork_budget(origin) > 0);
         let budget = match origin {
             Origin::Local => return Ok(slot_count),
             Origin::Requested => &mut self.budgets.requested,
@@ -325,31 +364,53 @@ impl States {
             Origin::RequestedVotes => &mut self.budgets.requested_votes,
             Origin::Gossip => &mut self.budgets.gossip,
         };
-        if *budget == 0 || !has_fork_budget {
+        if *budget == 0 || !is_affordable {
             metrics::counter!("cassowary_chain_refused_regenerations_total").increment(1);
             return Err(LookupError::RegenerationBudget);
         }
         let granted_count = slot_count.min(*budget);
         *budget -= granted_count;
-        self.fork_budget.charge(if self.is_fork_work { granted_count } else { 0 });
+        if self.is_fork_work {
+            self.fork_budget.charge(granted_count);
+            self.recent_fork_slots += granted_count;
+        } else if origin == Origin::RequestedVotes {
+            self.recent_vote_slots += granted_count;
+        }
         Ok(granted_count)
     }
 }
 
 #[cfg(test)]
-mod known_issues {
+mod tests {
     use cassowary_state::ChainBuilder;
+    use cassowary_storage::MemoryDisk;
 
     use super::*;
 
     /// F951
     #[test]
-    fn fork_budget_of_a_large_registry_exceeds_what_a_short_slot_affords() {
-        let (validator_count, slot_duration_ms) = (2_030_000, 1000);
+    fn forks_and_their_votes_take_a_quarter_of_a_short_slot_with_a_large_registry() {
+        let (validator_count, slot_duration_ms, slot_count) = (2_030_000, 1000, 20);
         let config =
             NetworkConfig { slot_duration_ms, ..ChainBuilder::new(7, 32).get_config().clone() };
-        let budgets = Budgets::new(&config, validator_count as usize);
-        let replay_ms = budgets.forks * validator_count / REPLAYED_VALIDATOR_SLOTS_PER_MS;
-        assert!(replay_ms > 3 * slot_duration_ms, "{replay_ms}");
+        let store = ChainStore::open(Arc::new(MemoryDisk::default()), &config).unwrap();
+        let mut states = States::new(config, store, validator_count as usize);
+        let mut charged_slots = [0; 2];
+        for slot in 1..=slot_count {
+            states.set_current_slot(slot);
+            for (origin, is_fork_work) in
+                [(Origin::Gossip, true), (Origin::Fork, true), (Origin::RequestedVotes, false)]
+            {
+                states.is_fork_work = is_fork_work;
+                while let Ok(count) = states.charge(origin, STATE_READ_COST_SLOTS) {
+                    charged_slots[usize::from(is_fork_work)] += count;
+                }
+            }
+        }
+        for count in charged_slots {
+            let eighths = count * validator_count / REPLAYED_VALIDATOR_SLOTS_PER_MS;
+            let percent = 100 * eighths / (8 * slot_count * slot_duration_ms);
+            assert!((10..=14).contains(&percent), "{percent}% of the time");
+        }
     }
 }
