@@ -29,6 +29,8 @@ const TICK_DURATION: Duration = Duration::from_millis(SLOT_DURATION.as_millis() 
 const HANDLING_TIME: Duration = Duration::from_millis(35);
 const MAX_EQUIVOCATION_DELAY: Duration = SLOT_DURATION.saturating_mul(3);
 const FLOOD_MESSAGES_PER_SLOT: usize = 12;
+/// A flood's messages can be of this many slots after the current one.
+pub const MAX_FLOOD_LEAD_SLOTS: Slot = 4;
 /// A balancing attempt is given up after this many slots.
 const MAX_SPLIT_SLOTS: Slot = 12;
 
@@ -440,7 +442,10 @@ impl Adversary {
             else {
                 break;
             };
-            let slot = turn.network.random.random_range(first_slot..=first_slot.max(turn.slot + 4));
+            let slot = turn
+                .network
+                .random
+                .random_range(first_slot..=first_slot.max(turn.slot + MAX_FLOOD_LEAD_SLOTS));
             let mut messages = Vec::new();
             // More blocks than a node holds of one proposer and slot, with a vote for the last.
             let mut voted_root = root;

@@ -243,7 +243,10 @@ impl<'a> Simulation<'a> {
             }
             Fault::Attack(attack) => {
                 self.adversary.iter_mut().for_each(|adversary| adversary.attack = attack);
-                world.checker.convergence.has_flood |= attack == Some(Attack::StaleFlood);
+                world.checker.convergence.set_flooded(
+                    attack == Some(Attack::StaleFlood),
+                    world.fixture.config.get_slot_at(now),
+                );
                 world.checker.convergence.is_attacked = !matches!(
                     attack,
                     None | Some(

@@ -382,7 +382,7 @@ fn joiners_backfill_among_hostile_peers() {
 fn promises_hold_and_equivocators_are_slashed_under_byzantine_validators() {
     let names = "equivocated_blocks equivocated_votes equivocated_ptc_votes surround_votes \
                  invalid_blocks late_messages withheld_duties flood_messages false_statuses \
-                 checked_equivocators empty_checkpoints";
+                 checked_equivocators empty_checkpoints digest_checks_after_floods";
     check_seeds(Family::Byzantine, [4, 5, 6, 12, 17], names);
 }
 

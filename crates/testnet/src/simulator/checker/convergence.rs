@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cassowary_protocol::ChainSnapshot;
-use cassowary_types::Timestamp;
+use cassowary_types::{Slot, Timestamp, get_start_slot};
 
 use crate::simulator::SLOT_DURATION;
+use crate::simulator::adversary::MAX_FLOOD_LEAD_SLOTS;
 use crate::simulator::network::Network;
 use crate::simulator::scenario::{HostIndex, HostSet};
 
@@ -24,8 +25,9 @@ pub struct ConvergenceChecker {
     pub is_split_by_relays: bool,
     /// The hosts that are paused, or whose clock is or was wrong.
     disturbed_hosts: HostSet,
-    /// Whether a flood has begun. It exceeds the bounds of what a node holds, and each node drops other messages.
-    pub has_flood: bool,
+    /// The last slot of the latest flood, or `Slot::MAX` during one. Each node drops other messages of a flood, and
+    /// fetches them slower than they arrive, so digests are equal again only once finality has pruned them.
+    flood_end_slot: Option<Slot>,
     /// Since when the heads, and the digests, have differed.
     disagreement_times: [Option<Timestamp>; 2],
 }
@@ -37,7 +39,7 @@ impl ConvergenceChecker {
             is_attacked: false,
             is_split_by_relays: false,
             disturbed_hosts: HostSet::default(),
-            has_flood: false,
+            flood_end_slot: None,
             disagreement_times: [None; 2],
         }
     }
@@ -47,6 +49,12 @@ impl ConvergenceChecker {
         if (std::mem::replace(&mut self.disturbed_hosts, hosts) | hosts) != hosts {
             self.disagreement_times = [None; 2];
         }
+    }
+
+    pub fn set_flooded(&mut self, is_flooded: bool, slot: Slot) {
+        let end_slot =
+            self.flood_end_slot.map(|end_slot| end_slot.min(slot + MAX_FLOOD_LEAD_SLOTS));
+        self.flood_end_slot = if is_flooded { Some(Slot::MAX) } else { end_slot };
     }
 
     pub fn is_disturbed(&self, host: HostIndex) -> bool {
@@ -95,10 +103,16 @@ impl ConvergenceChecker {
             .counters
             .record_maximum("max_head_disagreement_ms", head_duration.as_millis() as u64);
 
+        let is_flood_pruned = self.flood_end_slot.map(|end_slot| {
+            hosts.clone().all(|(_, it)| get_start_slot(it.finalized.checkpoint.epoch) >= end_slot)
+        });
+        if is_flood_pruned == Some(true) {
+            network.counters.increment("digest_checks_after_floods");
+        }
         let mut pairs = hosts.clone().zip(hosts.skip(1)).map(|(left, right)| (left.1, right.1));
         let do_heads_differ = pairs.clone().any(|(left, right)| left.head != right.head);
-        let do_digests_differ =
-            !self.has_flood && pairs.any(|(left, right)| left.view_digest != right.view_digest);
+        let do_digests_differ = is_flood_pruned != Some(false)
+            && pairs.any(|(left, right)| left.view_digest != right.view_digest);
         drop(pairs);
         if !do_heads_differ && head_duration > SLOT_DURATION / 2 {
             tracing::debug!(?head_duration, "heads are equal again");
