@@ -137,6 +137,11 @@ pub async fn set_owners(
         if submission_slots.get(&node.index).is_none_or(|it| slot >= it + RESUBMISSION_SLOTS) {
             let (change, keys) = ((role, owner, last_valid_epoch), &keys[owners.owners.len()..]);
             let unregistered_count = submit_owner_changes(session, node, change, keys).await?;
+            // A state of chain version 1 proves no registration.
+            ensure!(
+                unregistered_count == 0 || node.client.get_rules().await?.rules.has_ledger(),
+                "the node's head has chain version 1, which has no owners; run this after the upgrade"
+            );
             ensure!(
                 unregistered_count == 0,
                 "{unregistered_count} keys of --key are not registered; the node has taken the owner of \

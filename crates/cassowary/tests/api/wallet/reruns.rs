@@ -154,3 +154,14 @@ async fn registration_continues_after_a_kill_during_the_write_of_its_key() {
     fixture.run_wallet(arguments).await.unwrap();
     assert!(fixture.node.chain.get_finalized_anchor().state.get_builder(4).is_some());
 }
+
+#[tokio::test]
+async fn set_owner_under_chain_version_1_names_the_missing_upgrade() {
+    let options = GenesisOptions { parameters: None, ..GenesisOptions::default() };
+    let mut fixture = Fixture::start_with_options(5, options, 0).await;
+    fixture.create_keys_directory("keys", 4..6);
+    let arguments =
+        format!("set-owner --key keys --owner {}", fixture.builder.derive_account_key(0).0);
+    let error = fixture.run_wallet(&arguments).await.unwrap_err();
+    assert!(error.contains("after the upgrade") && !error.contains("not registered"), "{error}");
+}
