@@ -1,5 +1,7 @@
 //! The error of every storage operation.
 
+use cassowary_types::share::Share;
+
 /// A failed write stops the node, so callers propagate this error and do not retry.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -19,4 +21,9 @@ pub enum StorageError {
         "the finalized block {given} conflicts with the stored history, which ends at {stored}"
     )]
     ConflictingHistory { stored: cassowary_types::Root, given: cassowary_types::Root },
+    #[error(
+        "--history-share is {given}, but other nodes rely on the share of {stored} that this directory has kept for \
+         its validators; `force:{given}` lowers it, and can delete the last copy of a payload"
+    )]
+    ShareBelowPromise { stored: Share, given: Share },
 }

@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::{MetadataExt, chown};
 use std::path::PathBuf;
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::fixture::Workspace;
 
@@ -56,6 +59,35 @@ async fn blocks_promise_a_share_unless_it_is_below_that_of_the_stake() {
         let graffiti = block["data"]["message"]["body"]["graffiti"].as_str().unwrap();
         assert!(graffiti.ends_with(expected_digit), "{options}: {graffiti}");
     }
+}
+
+#[tokio::test]
+async fn only_a_forced_option_warns_of_a_deletion_and_lowers_the_share_of_a_staker() {
+    let workspace = Workspace::create_with("--nodes 1 --slot-ms 50 --genesis-delay 0").await;
+    let arguments = "--log-format json node --network net/network.toml --keys-dir net/keys/node-0 \
+                     --data-dir node-0 --listen 127.0.0.1:0 --api 127.0.0.1:0";
+    let find_warning = async |options: &str| {
+        let mut command = workspace.create_command(&format!("{arguments} {options}"));
+        let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+        let (mut log, mut warning) = (BufReader::new(process.stderr.take().unwrap()).lines(), None);
+        while let line = log.next_line().await.unwrap().expect("the node has exited")
+            && !line.contains("started the node")
+        {
+            warning = warning.or(line.contains("is lowered").then_some(line));
+        }
+        process.kill().await.unwrap();
+        warning
+    };
+    assert_eq!(find_warning("--payload-retention 64 --block-retention force:0").await, None);
+    let mut node = workspace.start_node("node-0", "").await;
+    node.wait_for_status(|it| it.history.anchor_slot > Some(0) && it.history.share_complete).await;
+    node.process.kill().await.unwrap();
+
+    let log = workspace.run_to_failure(&format!("{arguments} --history-share 0.5")).await;
+    assert!(log.contains("`force:0.5` lowers it") && !log.contains("disk operation"), "{log}");
+    assert_eq!(find_warning("--payload-retention 32").await, None);
+    let warning = find_warning("--history-share force:0.5").await.unwrap();
+    assert!(warning.contains("--history-share is lowered from 1 to 0.5"), "{warning}");
 }
 
 /// Returns the line of `history verify` that counts the items of `data_directory`. It must find no new damage, but

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt;
-use std::io::{Error, ErrorKind};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -251,12 +250,7 @@ impl RetentionOptions {
         let policy = self.change_policy(stored);
         let SharePolicy { share, block_retention, payload_retention, .. } = policy;
         if share < stored.share && stored.has_staker() && !self.is_share_forced() {
-            let message = format!(
-                "--history-share is {share}, but other nodes rely on the share of {} that this directory has kept for \
-                 its validators; `{FORCE_PREFIX}{share}` lowers it, and can delete the last copy of a payload",
-                stored.share
-            );
-            return Err(Error::new(ErrorKind::InvalidInput, message).into());
+            return Err(StorageError::ShareBelowPromise { stored: stored.share, given: share });
         }
         let deleted_bytes = self.free_space(&disk, metadata, anchor.as_ref(), [stored, policy])?;
         tracing::info!(%share, %block_retention, %payload_retention, deleted_bytes, "history retention");
