@@ -61,6 +61,21 @@ impl JobContext {
         Some(blocks)
     }
 
+    /// Like `read_stored_blocks` for the last `SLOTS_PER_CHUNK` slots with a block before `end_slot`.
+    fn read_blocks_before(&self, mut end_slot: Slot) -> Option<VecDeque<SignedBeaconBlock>> {
+        loop {
+            let slots = end_slot.saturating_sub(SLOTS_PER_CHUNK)..end_slot;
+            let blocks = self.read_stored_blocks(slots.clone())?;
+            if !blocks.is_empty()
+                || slots.start == 0
+                || self.find_stored_slots(slots.clone()) != slots
+            {
+                return Some(blocks);
+            }
+            end_slot = slots.start;
+        }
+    }
+
     /// `unsigned_blocks` are the result of `Span::find_ancestors`.
     pub(super) fn read_ancestors(
         &self,
@@ -69,13 +84,13 @@ impl JobContext {
     ) -> Option<Vec<u8>> {
         let end_slot = request.last_slot.saturating_add(1);
         let start_slot = end_slot.saturating_sub(SLOTS_PER_CHUNK);
-        let read_response = |start_slot| {
-            let blocks = self.read_stored_blocks(start_slot..end_slot)?;
-            encode_ancestors(request, blocks.into_iter().rev())
-        };
+        let encode_blocks =
+            |blocks: Option<VecDeque<_>>| encode_ancestors(request, blocks?.into_iter().rev());
         match unsigned_blocks.is_empty() || request.needs_signature {
-            true => read_response(start_slot.max(request.base_slot))
-                .or_else(|| read_response(start_slot)),
+            true => {
+                encode_blocks(self.read_stored_blocks(start_slot.max(request.base_slot)..end_slot))
+                    .or_else(|| encode_blocks(self.read_blocks_before(end_slot)))
+            }
             false => {
                 encode_ancestors(request, unsigned_blocks.into_iter().map(Arc::unwrap_or_clone))
             }

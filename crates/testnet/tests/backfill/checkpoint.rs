@@ -227,7 +227,11 @@ fn damaged_snapshot_is_removed_and_never_served() {
 
 /// Adds a node without backfill that joins at each of `join_epochs` and finalizes two epochs after
 /// it, and then finalizes `last_epoch`.
-fn add_rejoined_node(network: &mut Network, join_epochs: &[Epoch], last_epoch: Epoch) -> PeerId {
+pub fn add_rejoined_node(
+    network: &mut Network,
+    join_epochs: &[Epoch],
+    last_epoch: Epoch,
+) -> PeerId {
     let node = network.add_empty_node(HistoryOptions::default());
     for epoch in join_epochs {
         network.get_node(node).initialize(get_anchor(*epoch));

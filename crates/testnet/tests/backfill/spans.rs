@@ -10,7 +10,9 @@ use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::Epoch;
 use cassowary_types::p2p::{AdvertisedHistory, PeerId};
 
-use crate::checkpoint::{assert_anchor_is_real, start_download, wait_for_result};
+use crate::checkpoint::{
+    add_rejoined_node, assert_anchor_is_real, start_download, wait_for_result,
+};
 use crate::fixture::{HOLDER, SKIPPED_EPOCH, get_anchor};
 use crate::network::Network;
 
@@ -37,6 +39,16 @@ fn holder_replays_no_checkpoint_but_the_base() {
         let mut network = Network::new(epoch);
         network.add_holder();
         join_at(&mut network, epoch, epoch % 2 == 0);
+        assert!(!has_used_direct_route(&network), "epoch {epoch}");
+    }
+}
+
+#[test]
+fn holder_serves_a_span_with_over_a_chunk_of_skipped_slots() {
+    for epoch in [42, 45] {
+        let mut network = Network::new(epoch);
+        network.add_holder();
+        join_at(&mut network, epoch, true);
         assert!(!has_used_direct_route(&network), "epoch {epoch}");
     }
 }
@@ -106,10 +118,14 @@ fn forged_ancestors_and_base_pieces_ban_their_sender_and_are_not_relayed() {
 
 #[test]
 fn checkpoint_is_replayed_by_a_peer_if_no_peer_serves_its_span() {
-    // The base of epoch 50 is in a gap of over 256 slots.
-    for (epoch, is_legacy) in [(150, true), (50, false)] {
+    for (epoch, is_legacy) in [(150, true), (18, false)] {
         let mut network = Network::new(epoch);
-        let holder = network.add_holder();
+        // The second holder has joined after the span's base.
+        let holder = if is_legacy {
+            network.add_holder()
+        } else {
+            add_rejoined_node(&mut network, &[10], 20)
+        };
         network.legacy_peers.extend(is_legacy.then_some(holder));
         join_at(&mut network, epoch, true);
         assert!(has_used_direct_route(&network));
