@@ -109,7 +109,16 @@ Release builds also alternated three times on four reserved cores, with 24 nodes
 | Follower, median CPU ms a slot | 76, 76, 86 | 65, 69, 74 |
 | Node with validators, the same | 83, 82, 93 | 86, 93, 94 |
 
-The 380 ms were not traced, and that run's records are gone. A node outside the PTC's backbone that waited for its timeout of 250 ms would fit.
+The 380 ms did not repeat, and that run's records are gone. The guess was a node outside the PTC's backbone that had waited for its timeout of 250 ms. Two further measurements do not support it:
+
+| Reveal to full head, ms | 0.6.0 | 65046916 |
+| --- | --- | --- |
+| 24 processes on three reserved cores, 16,384 validators, 45 slots, alternating: p50; p99; the slowest | 165; 219; 229, 140; 220; 247, 146; 197; 201 | 162; 217; 228, 131; 183; 209, 143; 207; 219 |
+| `simulate-network` with 24 nodes, 12 seeds of 12 slots: the slowest | 201 | 208 |
+| The same with 60 nodes | 213 | 217 |
+
+With 60 idle virtual nodes, the backbone costs about 5 ms of the median and 7 of the p99. A fourth run on processes had six slots of up to 2.7 s, all in the payload's import, while 27 GB were copied on the same disk.
+A stalled fsync would thus fit the 380 ms as well.
 
 ## The second run
 

@@ -11,10 +11,9 @@ use cassowary_keystore::{Interchange, KeyCache, Keystore, Password};
 use cassowary_protocol::signer::Signer;
 use cassowary_storage::{KeyEntry, KeyFile, KeyImport, check_history_time};
 use cassowary_types::{PublicKey, SecretKey, Slot};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
 
-use super::{Keymanager, SharedKeymanager, read_body};
+use super::{KeyResponse, Keymanager, SharedKeymanager, read_body};
 use crate::error::{ApiError, ApiResult};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -31,17 +30,26 @@ struct DeleteRequest {
     pubkeys: Vec<PublicKey>,
 }
 
-fn describe_outcome(outcome: Result<&str, String>) -> Value {
+#[derive(Serialize)]
+pub(super) struct Outcome {
+    status: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<String>,
+}
+
+type Outcomes = KeyResponse<Outcome>;
+
+fn describe_outcome(outcome: Result<&'static str, String>) -> Outcome {
     match outcome {
-        Ok(status) => json!({ "status": status }),
-        Err(message) => json!({ "status": "error", "message": message }),
+        Ok(status) => Outcome { status, message: None },
+        Err(message) => Outcome { status: "error", message: Some(message) },
     }
 }
 
 /// Runs `change` to its end, also if the client leaves.
 async fn run_change(
-    change: impl Future<Output = ApiResult<Value>> + Send + 'static,
-) -> ApiResult<Json<Value>> {
+    change: impl Future<Output = ApiResult<Outcomes>> + Send + 'static,
+) -> ApiResult<Json<Outcomes>> {
     tokio::spawn(change).await.map_err(|error| ApiError::Internal(error.to_string()))?.map(Json)
 }
 
@@ -122,7 +130,7 @@ impl Keymanager {
         Ok((results, histories.collect::<ApiResult<_>>()?))
     }
 
-    async fn import_keystores(self: Arc<Self>, request: ImportRequest) -> ApiResult<Value> {
+    async fn import_keystores(self: Arc<Self>, request: ImportRequest) -> ApiResult<Outcomes> {
         // It bounds the memory of key derivations, and a deletion does not wait for it.
         let decryption_guard = self.decryption_lock.lock().await;
         let clock_slot =
@@ -160,10 +168,13 @@ impl Keymanager {
                 false => Ok(if is_new { "imported" } else { "duplicate" }),
             }
         });
-        Ok(json!({ "data": Value::from_iter(outcomes.map(describe_outcome)) }))
+        Ok(KeyResponse {
+            data: outcomes.map(describe_outcome).collect(),
+            slashing_protection: None,
+        })
     }
 
-    async fn delete_keys(self: Arc<Self>, pubkeys: Vec<PublicKey>) -> ApiResult<Value> {
+    async fn delete_keys(self: Arc<Self>, pubkeys: Vec<PublicKey>) -> ApiResult<Outcomes> {
         let key_file = self.key_file.lock().await;
         let public_keys = Arc::new(HashSet::from_iter(pubkeys.iter().copied()));
         let requested_keys = Arc::clone(&public_keys);
@@ -192,25 +203,25 @@ impl Keymanager {
                 None => "not_found",
             })
         });
-        Ok(json!({
-            "data": Value::from_iter(outcomes.map(describe_outcome)),
-            "slashing_protection": histories.to_json(self.config.genesis_validators_root),
-        }))
+        Ok(KeyResponse {
+            data: outcomes.map(describe_outcome).collect(),
+            slashing_protection: Some(histories.to_json(self.config.genesis_validators_root)),
+        })
     }
 }
 
-pub async fn import_keystores(
+pub(super) async fn import_keystores(
     State(keymanager): SharedKeymanager,
     request: Request,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Json<Outcomes>> {
     let expected = "keystores and passwords as lists of strings, and slashing_protection as an optional string";
     run_change(keymanager.import_keystores(read_body(request, expected).await?)).await
 }
 
-pub async fn delete_keys(
+pub(super) async fn delete_keys(
     State(keymanager): SharedKeymanager,
     request: Request,
-) -> ApiResult<Json<Value>> {
+) -> ApiResult<Json<Outcomes>> {
     let DeleteRequest { pubkeys } = read_body(request, "pubkeys as a list of public keys").await?;
     run_change(keymanager.delete_keys(pubkeys)).await
 }

@@ -15,6 +15,7 @@ use cassowary_protocol::signer::Signer;
 use cassowary_storage::{KeyFile, StorageError};
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{Epoch, NetworkConfig, PublicKey, Root, Timestamp, get_epoch};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -129,12 +130,27 @@ async fn read_body<T: DeserializeOwned>(request: Request, expected: &str) -> Api
     })
 }
 
-async fn list_keys(State(keymanager): SharedKeymanager) -> ApiResult<Json<Value>> {
+/// The response to a request for keys. As a `Value`, it would take ten times the size of its text.
+#[derive(Serialize)]
+struct KeyResponse<Entry> {
+    data: Vec<Entry>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slashing_protection: Option<String>,
+}
+
+#[derive(Serialize)]
+struct ListedKey {
+    validating_pubkey: PublicKey,
+    readonly: bool,
+}
+
+async fn list_keys(State(keymanager): SharedKeymanager) -> ApiResult<Json<KeyResponse<ListedKey>>> {
     let list_public_keys =
         |signer: &Signer, _| Vec::from_iter(signer.get_keys().iter_keys().map(|(key, ..)| key));
     let keys = keymanager.read_signer(list_public_keys).await?.into_iter();
-    let entries = keys.map(|key| json!({ "validating_pubkey": key, "readonly": false }));
-    Ok(Json(json!({ "data": Value::from_iter(entries) })))
+    let data =
+        keys.map(|validating_pubkey| ListedKey { validating_pubkey, readonly: false }).collect();
+    Ok(Json(KeyResponse { data, slashing_protection: None }))
 }
 
 async fn sign_exit(

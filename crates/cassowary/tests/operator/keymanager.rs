@@ -243,3 +243,17 @@ async fn memory_limit_counts_the_keys_of_the_start_and_imported_ones() {
     // The keystore has scrypt with n = 16 and r = 8.
     wait_for_limit(&node, 1, 16 * 8 * 128).await;
 }
+
+#[tokio::test]
+async fn list_of_many_keys_stays_within_the_memory_limit() {
+    const KEY_COUNT: usize = 200_000;
+    let arguments = format!("--nodes 1 --validators {KEY_COUNT} --genesis-delay 600");
+    let workspace = Workspace::create_with(&arguments).await;
+    let node = Holder::start(&workspace, "node", "net/keys/node-0", "--data-dir data").await;
+    assert_eq!(node.count_keys().await, KEY_COUNT);
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", node.process.id().unwrap())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_kib: usize = line.trim_end_matches("kB").trim().parse().unwrap();
+    assert!(peak_kib * 1024 <= compute_memory_limit(KEY_COUNT, KEY_COUNT), "{peak_kib} KiB");
+}
