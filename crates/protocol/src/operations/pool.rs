@@ -136,6 +136,16 @@ fn add_cost(cost: Gwei, operation: &Operation, parameters: &Parameters) -> Gwei 
     cost.saturating_add(operation.compute_cost(parameters).unwrap_or(Gwei::MAX))
 }
 
+/// Returns whether the module's invariant holds for `queue`, which is not empty.
+fn is_queue_payable(state: &BeaconState, queue: &[Entry]) -> bool {
+    let (parameters, operations) =
+        (&state.get_rules().parameters, queue.iter().map(|it| &it.operation.message));
+    let (first_nonce, available) = read_sender(state, &queue[0].operation.message, parameters);
+    queue.len() <= MAX_OPERATIONS_PER_ACCOUNT
+        && operations.clone().zip(first_nonce..).all(|(operation, nonce)| operation.nonce == nonce)
+        && operations.fold(0, |cost, it| add_cost(cost, it, parameters)) <= available
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Usage {
     pub count: usize,
@@ -292,6 +302,7 @@ impl OperationPool {
             metrics::counter!("cassowary_pool_limit_drops_total", "limit" => "operations")
                 .increment(1);
         }
+        debug_assert!(self.queues.get(&key).is_none_or(|queue| is_queue_payable(state, queue)));
         self.contains(&operation).then_some(()).ok_or(OperationRefusal::PoolFull)
     }
 
@@ -349,7 +360,23 @@ impl OperationPool {
             }
             self.put_queue(key, kept_entries);
         }
+        debug_assert!(self.queues.values().all(|queue| is_queue_payable(state, queue)));
+        debug_assert!(self.has_exact_totals());
         orphans
+    }
+
+    /// Returns whether `tails`, `usage` and `free_usage` equal what `queues` implies.
+    fn has_exact_totals(&self) -> bool {
+        let is_exact = |usage: Usage, is_counted: fn(&Operation) -> bool| {
+            let entries =
+                self.queues.values().flatten().filter(|it| is_counted(&it.operation.message));
+            usage.count == entries.clone().count()
+                && usage.byte_count == entries.map(|it| it.byte_count).sum::<usize>()
+        };
+        let tails = self.queues.iter().filter_map(|(key, it)| Some((iter_ranks(it).last()?, *key)));
+        is_exact(self.usage, |_| true)
+            && is_exact(self.free_usage, is_free)
+            && self.tails == tails.collect()
     }
 
     /// Returns the operations in the order in which a block should try them.

@@ -1,4 +1,5 @@
 //! What chain versions 2 and 3 add to the state, all of it under field 1.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod accessors;
 mod recorded_weights;
@@ -268,24 +269,24 @@ impl Ledger {
         self.account_keys.find(key).unwrap_or_else(|| {
             self.account_keys.make_mut().extend([*key]);
             self.columns.accounts.push(AccountRow::default());
-            self.account_keys.len() - 1
+            self.account_keys.len().strict_sub(1)
         })
     }
 
     pub fn credit_account(&mut self, index: usize, amount: Gwei) {
         self.columns
             .accounts
-            .update(index, |row| AccountRow { balance: row.balance + amount, ..row });
+            .update(index, |row| AccountRow { balance: row.balance.strict_add(amount), ..row });
     }
 
     pub fn credit_builder(&mut self, index: usize, amount: Gwei) {
-        self.columns.builder_balances.update(index, |balance| balance + amount);
+        self.columns.builder_balances.update(index, |balance| balance.strict_add(amount));
     }
 
     /// Returns the account index of the owner of a registered validator or builder.
     pub fn find_owner(&self, role: Role, index: usize) -> Option<usize> {
         let owner = self.columns.get_owners(role).get(index);
-        (owner != NO_OWNER).then(|| owner as usize - 1)
+        (owner != NO_OWNER).then(|| (owner as usize).strict_sub(1))
     }
 
     pub fn set_owner(&mut self, role: Role, index: usize, account_index: usize) {
@@ -293,7 +294,7 @@ impl Ledger {
             Role::Validator => &mut self.columns.validator_owners,
             Role::Builder => &mut self.columns.builder_owners,
         };
-        owners.set(index, account_index as u32 + 1);
+        owners.set(index, (account_index as u32).strict_add(1));
     }
 
     /// Yields the deposits that are neither registered nor refunded, oldest first.
@@ -316,7 +317,10 @@ impl Ledger {
     }
 
     pub fn count_deposit_rows(&self) -> usize {
-        self.columns.deposits.len() - self.fields.counters.processed_deposit_count as usize
+        self.columns
+            .deposits
+            .len()
+            .strict_sub(self.fields.counters.processed_deposit_count as usize)
     }
 
     /// Returns the finalized epoch from which the stake of an exit or a slashing in `epoch` is free.

@@ -43,8 +43,8 @@ impl RecordedWeights {
         self.changes = Default::default();
         for (_, differences) in self.differences.iter_nonzero() {
             for (change, difference) in self.changes.iter_mut().zip(differences) {
-                change.removed += u64::from(difference.max(0).unsigned_abs());
-                change.added += u64::from(difference.min(0).unsigned_abs());
+                change.removed = change.removed.strict_add(difference.max(0).unsigned_abs().into());
+                change.added = change.added.strict_add(difference.min(0).unsigned_abs().into());
             }
         }
     }

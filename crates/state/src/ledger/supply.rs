@@ -34,13 +34,19 @@ pub struct Supply {
 }
 
 impl Supply {
-    /// Returns the sum of all balances, queues and escrow.
+    /// Returns the sum of all balances, queues and escrow, or `Gwei::MAX` if that is less.
     pub fn get_total(&self) -> Gwei {
-        self.accounts + self.validators + self.builders + self.deposits + self.escrow
+        self.list_balances().into_iter().fold(0, Gwei::saturating_add)
     }
 
     pub fn is_conserved(&self) -> bool {
-        self.get_total() + self.penalties == self.genesis + self.allocations + self.rewards
+        let spent = self.list_balances().into_iter().chain([self.penalties]);
+        let issued = [self.genesis, self.allocations, self.rewards];
+        spent.map(u128::from).sum::<u128>() == issued.map(u128::from).iter().sum()
+    }
+
+    fn list_balances(&self) -> [Gwei; 5] {
+        [self.accounts, self.validators, self.builders, self.deposits, self.escrow]
     }
 }
 
@@ -67,8 +73,8 @@ impl BeaconState {
     pub(crate) fn record_issuance(&mut self, rewards: Gwei, penalties: Gwei) {
         if self.ledger.is_some() && rewards | penalties != 0 {
             let counters = self.get_counters_mut();
-            counters.rewards += rewards;
-            counters.penalties += penalties;
+            counters.rewards = counters.rewards.strict_add(rewards);
+            counters.penalties = counters.penalties.strict_add(penalties);
         }
     }
 }

@@ -1,4 +1,5 @@
 //! The activation and exit queues, each limited by weight. See `journal/churn.md`.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use cassowary_types::{Gwei, get_epoch};
 
@@ -14,7 +15,7 @@ const MAX_FINALITY_DELAY: u64 = 4;
 impl BeaconState {
     /// Advances both queues and the effective balances. Returns whether a weight changed.
     pub(super) fn process_churn(&mut self, stable_chunks: &[bool]) -> bool {
-        let finality_delay = self.get_epoch() - self.fields.finalized_checkpoint.epoch;
+        let finality_delay = self.get_epoch().strict_sub(self.fields.finalized_checkpoint.epoch);
         let is_finality_recent = finality_delay <= MAX_FINALITY_DELAY;
         let mut has_weight_change = false;
         if self.get_rules().has_recorded_weights() {
@@ -40,7 +41,7 @@ impl BeaconState {
 
     /// Returns the end of the exit requests that can be served. The last active validator stays.
     pub(super) fn get_exit_queue_end(&self) -> usize {
-        self.columns.exit_indices.len().min(self.get_activated_count() - 1)
+        self.columns.exit_indices.len().min(self.get_activated_count().strict_sub(1))
     }
 
     /// Returns the increments that each queue may move in one epoch.
@@ -54,37 +55,39 @@ impl BeaconState {
         let ledger = self.get_ledger();
         let finalized_weight =
             ledger.fields.counters.checkpoint_weights.finalized.active_increments;
-        let limit =
-            (finalized_weight * (100 - ledger.get_parameters().majority_percent) / 200).max(1);
+        let minority_percent = 100_u64.strict_sub(ledger.get_parameters().majority_percent);
+        let limit = (finalized_weight.strict_mul(minority_percent) / 200).max(1);
         let scheduled_positions =
             self.fields.epoch_seeds[1].exited_count as usize..self.columns.exit_epochs.len();
         let scheduled_weight: u64 = scheduled_positions
             .map(|position| self.get_increments(self.columns.exit_indices.get(position) as usize))
             .sum();
-        let remaining_weight =
-            self.get_total_weight().saturating_sub(self.compute_added_weight() + scheduled_weight);
+        let remaining_weight = self
+            .get_total_weight()
+            .saturating_sub(self.compute_added_weight().strict_add(scheduled_weight));
         (limit, limit.saturating_sub(finalized_weight.saturating_sub(remaining_weight)))
     }
 
     /// Gives the oldest exit requests their epoch in version 2. Returns whether a weight changed.
     fn schedule_exits(&mut self) -> bool {
-        let exit_epoch = (self.get_epoch() + EXIT_DELAY_EPOCHS) as u32;
-        let mut credit = self.get_ledger().fields.counters.exit_credit + self.get_churn_limit();
+        let exit_epoch = self.get_epoch().strict_add(EXIT_DELAY_EPOCHS) as u32;
+        let mut credit =
+            self.get_ledger().fields.counters.exit_credit.strict_add(self.get_churn_limit());
         let (allowance_limit, mut allowance) = self.compute_exit_allowance();
         let (mut saved_credit, mut has_weight_change) = (0, false);
         for position in self.columns.exit_epochs.len()..self.get_exit_queue_end() {
             let index = self.columns.exit_indices.get(position) as usize;
             let weight = self.get_increments(index);
             if weight <= credit.min(allowance) {
-                (credit, allowance) = (credit - weight, allowance - weight);
+                (credit, allowance) = (credit.strict_sub(weight), allowance.strict_sub(weight));
                 self.columns.exit_epochs.push(exit_epoch);
                 continue;
             }
             saved_credit = credit.min(weight);
             // A validator that no allowance can cover sheds its weight in steps.
             if weight > allowance_limit && credit >= allowance && allowance > 0 {
-                self.set_weight(index, (weight - allowance) as u16);
-                (saved_credit, has_weight_change) = (saved_credit - allowance, true);
+                self.set_weight(index, weight.strict_sub(allowance) as u16);
+                (saved_credit, has_weight_change) = (saved_credit.strict_sub(allowance), true);
             }
             break;
         }
@@ -94,12 +97,12 @@ impl BeaconState {
 
     /// Gives the registered validators with the lowest indices their activation epoch.
     fn schedule_activations(&mut self) {
-        let activation_epoch = (self.get_epoch() + EXIT_DELAY_EPOCHS) as u32;
+        let activation_epoch = self.get_epoch().strict_add(EXIT_DELAY_EPOCHS) as u32;
         let (churn_limit, exit_count) = (self.get_churn_limit(), self.columns.exit_epochs.len());
         let ledger = self.get_ledger_mut();
-        let mut credit = ledger.fields.counters.activation_credit + churn_limit;
+        let mut credit = ledger.fields.counters.activation_credit.strict_add(churn_limit);
         let max_activated_count =
-            ledger.get_parameters().max_active_validators as usize + exit_count;
+            exit_count.strict_add(ledger.get_parameters().max_active_validators as usize);
         let (columns, mut saved_credit) = (&mut ledger.columns, 0);
         for index in columns.activation_epochs.len()..columns.stakes.len().min(max_activated_count)
         {
@@ -116,8 +119,8 @@ impl BeaconState {
 
     /// Gives the validators that are active from the next epoch their weight. Returns whether there are any.
     fn process_activations(&mut self) -> bool {
-        let indices =
-            self.get_activated_count()..self.count_activations_until(self.get_epoch() + 1);
+        let indices = self.get_activated_count()
+            ..self.count_activations_until(self.get_epoch().strict_add(1));
         for index in indices.clone() {
             let stake = self.get_ledger().columns.stakes.get(index);
             self.set_weight(index, stake);
@@ -154,12 +157,12 @@ impl BeaconState {
                 for (index, (&balance, (weight, stake))) in
                     (start..).zip(balances.iter().zip(pairs))
                 {
-                    let effective_balance = u64::from(weight) * GWEI_PER_INCREMENT;
+                    let effective_balance = u64::from(weight).strict_mul(GWEI_PER_INCREMENT);
                     let has_recovered = || {
-                        balance > effective_balance + UPWARD_THRESHOLD
-                            || balance >= u64::from(stake) * GWEI_PER_INCREMENT
+                        balance > effective_balance.strict_add(UPWARD_THRESHOLD)
+                            || balance >= u64::from(stake).strict_mul(GWEI_PER_INCREMENT)
                     };
-                    if balance + DOWNWARD_THRESHOLD < effective_balance
+                    if balance.strict_add(DOWNWARD_THRESHOLD) < effective_balance
                         || (can_recover(weight, stake)
                             && has_recovered()
                             && columns.validator_flags.get(index) & EXIT_INITIATED == 0)
@@ -174,7 +177,9 @@ impl BeaconState {
         for &(index, old_weight, weight) in &changes {
             self.set_weight(index, weight);
             if weight > old_weight {
-                self.get_counters_mut().recovered_increments += u64::from(weight - old_weight);
+                let (counters, increase) = (self.get_counters_mut(), weight.strict_sub(old_weight));
+                counters.recovered_increments =
+                    counters.recovered_increments.strict_add(increase.into());
             } else if weight <= EJECTION_INCREMENTS {
                 ejected_indices.push(index);
             }

@@ -1,5 +1,6 @@
 //! The deposit queue. A key gets its index only once its deposit is finalized, so every branch holds a
 //! prefix of the same key lists.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use std::sync::Arc;
 
@@ -83,7 +84,7 @@ impl BeaconState {
         for (position, (row, is_proven)) in rows.iter().zip(are_proven).enumerate() {
             let (role, key) = (row.get_role(), keys[position]);
             let (old_keys, new_keys) = (self.registry.get_keys(role), &mut new_keys[role as usize]);
-            let index = old_keys.len() + new_keys.len();
+            let index = old_keys.len().strict_add(new_keys.len());
             let is_new = !new_keys.contains(&key) && old_indices[role as usize][position].is_none();
             if is_proven && is_new && index < MAX_LIST_LENGTH {
                 new_keys.push(key);
@@ -98,10 +99,12 @@ impl BeaconState {
 
         // Removing whole chunks leaves the roots of the others valid.
         let ledger = self.get_ledger_mut();
-        let processed_count = ledger.fields.counters.processed_deposit_count as usize + rows.len();
+        let processed_count =
+            rows.len().strict_add(ledger.fields.counters.processed_deposit_count as usize);
         let chunk_items = Column::<DepositRow>::CHUNK_ITEMS;
-        ledger.columns.deposits.remove_first_chunks(processed_count / chunk_items);
-        self.get_counters_mut().processed_deposit_count = (processed_count % chunk_items) as u64;
+        ledger.columns.deposits.remove_first_chunks(processed_count.strict_div(chunk_items));
+        self.get_counters_mut().processed_deposit_count =
+            processed_count.strict_rem(chunk_items) as u64;
     }
 
     fn push_registry_row(&mut self, role: Role, balance: Gwei) {

@@ -1,5 +1,6 @@
 //! The exit queue, and the rule that keeps the leak from ejecting the last validators.
 //! See `journal/network-outage.md`.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use cassowary_types::ValidatorIndex;
 
@@ -27,10 +28,10 @@ impl BeaconState {
         }
         let churn_limit =
             MIN_EXITS_PER_EPOCH.max(self.get_validator_count() / CHURN_LIMIT_QUOTIENT);
-        let mut exit_epoch = (self.get_epoch() + EXIT_DELAY_EPOCHS) as u32;
+        let mut exit_epoch = self.get_epoch().strict_add(EXIT_DELAY_EPOCHS) as u32;
         let columns = &mut self.columns;
         if let Some(position) = columns.exit_epochs.len().checked_sub(churn_limit) {
-            exit_epoch = exit_epoch.max(columns.exit_epochs.get(position) + 1);
+            exit_epoch = exit_epoch.max(columns.exit_epochs.get(position).strict_add(1));
         }
         columns.exit_epochs.push(exit_epoch);
     }

@@ -1,4 +1,5 @@
 //! The operations of version 2: their checks, their effects and their selection for a block.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use std::collections::HashSet;
 
@@ -106,8 +107,8 @@ struct BlockUsage {
 
 impl BlockUsage {
     fn add_action(self, action: &Action) -> Result<Self, LedgerError> {
-        let deposit_count = self.deposit_count + action.get_deposits().1.len();
-        let subject_count = self.subject_count + action.count_subjects();
+        let deposit_count = self.deposit_count.strict_add(action.get_deposits().1.len());
+        let subject_count = self.subject_count.strict_add(action.count_subjects());
         let fits = deposit_count <= MaxDeposits::USIZE && subject_count <= MaxSubjects::USIZE;
         require(fits, LedgerError::BlockLimit)?;
         Ok(Self { deposit_count, subject_count })
@@ -217,7 +218,7 @@ impl BeaconState {
     /// It passes over subjects that are already exiting, so that a leaked key cannot invalidate its owner's
     /// operation by exiting first. At least one must be new.
     fn check_exit(&self, subjects: &Subjects, sender: Option<usize>) -> Result<(), LedgerError> {
-        let (mut first_error, mut new_counts) = (None, [0; 2]);
+        let (mut first_error, mut new_counts) = (None, [0_usize; 2]);
         let activated_count = self.get_activated_count();
         for (role, index) in subjects.iter() {
             self.check_registered(role, index)?;
@@ -226,7 +227,7 @@ impl BeaconState {
             let is_activated = role == Role::Builder || index < activated_count as u64;
             require(is_activated, LedgerError::NotActivated(index))?;
             match self.check_active(role, index) {
-                Ok(()) => new_counts[role as usize] += 1,
+                Ok(()) => new_counts[role as usize] = new_counts[role as usize].strict_add(1),
                 Err(error) => first_error = first_error.or(Some(error)),
             }
         }
@@ -234,7 +235,7 @@ impl BeaconState {
             ([0, 0], Some(error)) => Err(error),
             ([0, _], _) => Ok(()),
             ([validator_count, _], _) => {
-                let exit_count = self.columns.exit_indices.len() + validator_count;
+                let exit_count = self.columns.exit_indices.len().strict_add(validator_count);
                 require(exit_count < activated_count, LedgerError::LastValidator)
             }
         }
@@ -276,8 +277,8 @@ impl BeaconState {
         *usage = new_usage;
         if let Some(Debit { account_index, cost }) = debit {
             self.get_ledger_mut().columns.accounts.update(account_index, |row| AccountRow {
-                balance: row.balance - cost,
-                nonce: row.nonce + 1,
+                balance: row.balance.strict_sub(cost),
+                nonce: row.nonce.strict_add(1),
                 ..row
             });
             self.collect_fee(operation.fee);
@@ -290,7 +291,7 @@ impl BeaconState {
 
     /// The sender has paid, and its deposits are queued.
     fn apply_action(&mut self, action: &Action) {
-        let next_epoch = self.get_epoch() as u32 + 1;
+        let next_epoch = (self.get_epoch() as u32).strict_add(1);
         let ledger = self.get_ledger_mut();
         match action {
             Action::Transfer(Transfer { recipient, amount }) => {

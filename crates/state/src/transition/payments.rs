@@ -1,4 +1,5 @@
 //! Paid bids and the fees of operations, from escrow to their recipients. See `journal/paid-bids.md`.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use cassowary_types::constants::{SELF_BUILD_INDEX, SLOTS_PER_EPOCH};
 use cassowary_types::*;
@@ -35,16 +36,18 @@ impl BeaconState {
         schedule: &Schedule,
     ) -> Option<Gwei> {
         let balance = self.get_max_bid_value(builder_index)?;
-        let epochs = self.get_epoch() + 1..=get_epoch(slot);
+        let epochs = self.get_epoch().strict_add(1)..=get_epoch(slot);
         let mut upgrades =
             schedule.get_upgrades().iter().filter(|it| epochs.contains(&it.epoch)).peekable();
         if upgrades.peek().is_none() {
             return Some(balance);
         }
         // A pending builder can be registered first, and then takes a share.
-        let builder_count = self.iter_builders().filter(|it| it.exit_epoch.is_none()).count()
-            + self.iter_pending_deposits().filter(|it| it.role == Role::Builder).count();
-        let shares = upgrades.map(|upgrade| upgrade.builder_funds / builder_count as u64);
+        let active_count = self.iter_builders().filter(|it| it.exit_epoch.is_none()).count();
+        let pending_count =
+            self.iter_pending_deposits().filter(|it| it.role == Role::Builder).count();
+        let builder_count = active_count.strict_add(pending_count) as u64;
+        let shares = upgrades.map(|upgrade| upgrade.builder_funds.strict_div(builder_count));
         Some(shares.fold(if self.ledger.is_some() { balance } else { 0 }, Gwei::saturating_add))
     }
 
@@ -62,7 +65,10 @@ impl BeaconState {
         let ExecutionPayloadBid { slot, builder_index, value, .. } = *bid;
         let proposer_index = self.get_current_proposer().into();
         let Some(ledger) = self.ledger.as_mut().filter(|_| value > 0) else { return };
-        ledger.columns.builder_balances.update(builder_index as usize, |balance| balance - value);
+        ledger
+            .columns
+            .builder_balances
+            .update(builder_index as usize, |balance| balance.strict_sub(value));
         let (vote_weight, is_due) = (0, false);
         let payment =
             PendingPayment { slot, proposer_index, builder_index, value, vote_weight, is_due };
@@ -85,13 +91,15 @@ impl BeaconState {
         if let Some(position) = self.find_open_payment(data.slot)
             && data.beacon_block_root == self.get_block_root_entry(data.slot)
         {
-            self.get_escrow_mut().payments[position].vote_weight += weight;
+            let payment = &mut self.get_escrow_mut().payments[position];
+            payment.vote_weight = payment.vote_weight.strict_add(weight);
         }
     }
 
     pub(super) fn collect_fee(&mut self, fee: Gwei) {
         let offset = (self.fields.slot % SLOTS_PER_EPOCH) as usize;
-        self.get_escrow_mut().fees[offset] += fee;
+        let fees = &mut self.get_escrow_mut().fees;
+        fees[offset] = fees[offset].strict_add(fee);
     }
 
     /// Pays the fees of the ending epoch, and pays or refunds each bid whose outcome is certain.
@@ -101,12 +109,13 @@ impl BeaconState {
         for (proposer, fee) in proposers.iter().zip(&fees) {
             self.pay_proposer(*proposer as usize, *fee);
         }
-        let quorum =
-            self.get_total_weight() * self.get_ledger().get_parameters().payment_quorum_percent;
+        let quorum = self
+            .get_total_weight()
+            .strict_mul(self.get_ledger().get_parameters().payment_quorum_percent);
         for payment in payments {
             let is_slashed = self.is_slashed(payment.proposer_index as usize);
             let is_vote_closed = get_epoch(payment.slot) < self.get_epoch();
-            let has_quorum = payment.vote_weight * SLOTS_PER_EPOCH * 100 >= quorum;
+            let has_quorum = payment.vote_weight.strict_mul(SLOTS_PER_EPOCH * 100) >= quorum;
             let has_child = payment.slot < self.fields.latest_block_header.slot;
             if payment.is_due || (is_vote_closed && has_quorum && !is_slashed) {
                 self.pay_proposer(payment.proposer_index as usize, payment.value);
@@ -122,7 +131,7 @@ impl BeaconState {
     fn pay_proposer(&mut self, index: usize, amount: Gwei) {
         match self.get_ledger().find_owner(Role::Validator, index) {
             Some(owner_index) => self.get_ledger_mut().credit_account(owner_index, amount),
-            None => self.columns.balances.update(index, |balance| balance + amount),
+            None => self.columns.balances.update(index, |balance| balance.strict_add(amount)),
         }
     }
 }

@@ -1,4 +1,5 @@
 //! Proposer and attester slashings.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use cassowary_types::*;
 
@@ -124,7 +125,8 @@ impl BeaconState {
             let Some((slot, position)) = assignment else { continue };
             for flag in 0..FLAG_COUNT {
                 if self.get_participation(epoch).has_flag(slot, flag, position) {
-                    self.get_flag_weights_mut(epoch)[flag] -= weight;
+                    let flag_weights = self.get_flag_weights_mut(epoch);
+                    flag_weights[flag] = flag_weights[flag].strict_sub(weight);
                 }
             }
         }
@@ -133,8 +135,8 @@ impl BeaconState {
         self.has_slashed_weight = true;
         let increments = self.get_slashable_increments(index);
         self.record_slashing(index, increments);
-        let stake = increments * GWEI_PER_INCREMENT;
-        self.change_balance(index, -((stake / SLASHING_PENALTY_QUOTIENT) as i64));
+        let stake = increments.strict_mul(GWEI_PER_INCREMENT);
+        self.change_balance(index, ((stake / SLASHING_PENALTY_QUOTIENT) as i64).strict_neg());
         self.add_proposer_reward(stake / WHISTLEBLOWER_REWARD_QUOTIENT);
         Ok(())
     }

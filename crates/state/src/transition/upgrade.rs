@@ -1,4 +1,5 @@
 //! Scheduled upgrades, and the starts of chain versions 2 and 3.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use cassowary_types::*;
 
@@ -19,7 +20,8 @@ impl BeaconState {
         let rules = schedule.advance_rules(*self.get_rules(), upgrade.epoch);
         self.adopt_rules(rules);
         let total = self.get_ledger_mut().allocate(upgrade.builder_funds, &upgrade.allocations);
-        self.get_counters_mut().allocations += total;
+        let counters = self.get_counters_mut();
+        counters.allocations = counters.allocations.strict_add(total);
     }
 
     /// Converts the state to the version of `rules`, at the start of an epoch.
@@ -32,7 +34,7 @@ impl BeaconState {
         if rules.has_recorded_weights() && !had_recorded_weights {
             self.start_recording_weights();
             // The exits that no shuffling counts yet stay in the queue, and first lose their weight.
-            let last_epoch = self.get_epoch() + WEIGHTLESS_EXIT_DELAY_EPOCHS - 1;
+            let last_epoch = self.get_epoch().strict_add(WEIGHTLESS_EXIT_DELAY_EPOCHS - 1);
             self.columns.exit_epochs.split_off(self.columns.count_exits_until(last_epoch));
         }
     }
@@ -63,7 +65,8 @@ impl BeaconState {
             self.add_validator_flags(index, PENALIZED);
         }
         // Later exits stay in the queue, and the new churn limit schedules them again.
-        let scheduled_count = self.columns.count_exits_until(epoch + EXIT_DELAY_EPOCHS - 1);
+        let scheduled_count =
+            self.columns.count_exits_until(epoch.strict_add(EXIT_DELAY_EPOCHS - 1));
         self.columns.exit_epochs.split_off(scheduled_count);
 
         let counters = Counters {
@@ -109,6 +112,7 @@ impl Ledger {
             let index = self.get_or_create_account(&allocation.public_key);
             self.credit_account(index, allocation.amount);
         }
-        share * builders.len() as u64 + allocations.iter().map(|it| it.amount).sum::<Gwei>()
+        let amounts = allocations.iter().map(|it| it.amount);
+        amounts.fold(share.strict_mul(builders.len() as u64), Gwei::strict_add)
     }
 }

@@ -1,4 +1,5 @@
 //! Withdrawals to owners, and the correlation penalty that precedes them.
+#![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 use cassowary_types::{Epoch, Gwei, Role};
 
@@ -27,7 +28,7 @@ impl BeaconState {
         slashings.push(SlashingRow {
             validator_index: index as u64,
             epoch,
-            cumulative_increments: earlier_increments + increments,
+            cumulative_increments: earlier_increments.strict_add(increments),
             active_increments,
         });
     }
@@ -50,7 +51,7 @@ impl BeaconState {
             let index = self.columns.exit_indices.get(position) as usize;
             self.add_validator_flags(index, RELEASED);
             self.withdraw_excess(index);
-            self.get_counters_mut().released_exit_count += 1;
+            self.get_counters_mut().released_exit_count = (position as u64).strict_add(1);
         }
     }
 
@@ -68,15 +69,17 @@ impl BeaconState {
             let SlashingRow { validator_index, epoch, active_increments, .. } =
                 slashings.get(position);
             let index = validator_index as usize;
-            let slashed_increments =
-                sum_before(epoch + radius + 1) - sum_before(epoch.saturating_sub(radius));
-            let share = active_increments.min(slashed_increments * CORRELATION_MULTIPLIER);
-            let stake = self.get_slashable_increments(index) * GWEI_PER_INCREMENT;
-            let penalty = u128::from(stake) * u128::from(share) / u128::from(active_increments);
-            self.change_balance(index, -(penalty as i64));
+            let slashed_increments = sum_before(epoch.strict_add(radius).strict_add(1))
+                .strict_sub(sum_before(epoch.saturating_sub(radius)));
+            let share =
+                active_increments.min(slashed_increments.strict_mul(CORRELATION_MULTIPLIER));
+            let stake = self.get_slashable_increments(index).strict_mul(GWEI_PER_INCREMENT);
+            let penalty =
+                u128::from(stake).strict_mul(share.into()).strict_div(active_increments.into());
+            self.change_balance(index, (penalty as i64).strict_neg());
             self.add_validator_flags(index, PENALIZED);
             self.withdraw_excess(index);
-            self.get_counters_mut().penalized_count += 1;
+            self.get_counters_mut().penalized_count = (position as u64).strict_add(1);
         }
     }
 
@@ -85,9 +88,9 @@ impl BeaconState {
     fn sweep_validators(&mut self) {
         let count = self.get_validator_count();
         let start = self.get_ledger().fields.counters.sweep_index as usize;
-        let end = count.min(start + MAX_SWEPT_VALIDATORS_PER_EPOCH);
+        let end = count.min(start.strict_add(MAX_SWEPT_VALIDATORS_PER_EPOCH));
         (start..end).for_each(|index| self.withdraw_excess(index));
-        self.get_counters_mut().sweep_index = (end % count) as u64;
+        self.get_counters_mut().sweep_index = end.strict_rem(count) as u64;
     }
 
     /// Moves the part of a balance that is not at stake to the owner, if there is one.
@@ -98,7 +101,7 @@ impl BeaconState {
         let retained_balance = match flags {
             _ if is_withdrawable(flags) => 0,
             _ if flags & EXIT_INITIATED != 0 => Gwei::MAX,
-            _ => u64::from(ledger.columns.stakes.get(index)) * GWEI_PER_INCREMENT,
+            _ => u64::from(ledger.columns.stakes.get(index)).strict_mul(GWEI_PER_INCREMENT),
         };
         let excess = self.columns.balances.get(index).saturating_sub(retained_balance);
         if excess > 0 {
