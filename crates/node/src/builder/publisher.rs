@@ -172,25 +172,32 @@ pub struct Publication(Option<(ProgressFile, Fingerprint)>);
 impl Publication {
     /// Makes later calls refuse an equal input, and publish any other from its start.
     pub fn record_completion(self) -> Result<(), PublishError> {
-        self.reset_progress(true)
+        self.reset_progress(true, write_progress_file)
     }
 
     /// Lets the same input be published again, also by a rerun after a crash that follows this call.
     pub fn remove_progress(self) -> Result<(), PublishError> {
-        self.reset_progress(false)
+        self.reset_progress(false, write_progress_file)
     }
 
-    fn reset_progress(self, is_recorded: bool) -> Result<(), PublishError> {
+    fn reset_progress(
+        self,
+        is_recorded: bool,
+        write_file: fn(&Path, &Progress) -> io::Result<()>,
+    ) -> Result<(), PublishError> {
         let Some((file, fingerprint)) = self.0 else { return Ok(()) };
         let result = read_progress_file(&file.path).and_then(|progress| {
             let progress = progress.ok_or(io::ErrorKind::NotFound)?;
             let mut progress = progress.start_next_input(rand::random());
             progress.completed_inputs.extend(is_recorded.then_some(fingerprint));
-            let result = write_state_file(&file.path, PROGRESS_FORMAT_VERSION, &progress);
-            ignore_failed_sync(&file.path, &progress, result)
+            ignore_failed_sync(&file.path, &progress, write_file(&file.path, &progress))
         });
         result.map_err(|cause| file.describe_error(cause))
     }
+}
+
+fn write_progress_file(path: &Path, progress: &Progress) -> io::Result<()> {
+    write_state_file(path, PROGRESS_FORMAT_VERSION, progress)
 }
 
 /// Returns the `result` of writing `progress` to `path`, or `Ok` if the file has been replaced all the same.
@@ -447,10 +454,22 @@ mod tests {
     fn reset_succeeds_although_its_sync_fails_but_not_with_the_old_file() {
         let directory = tempfile::tempdir().unwrap();
         let (path, progress) = (directory.path().join("a.json"), Progress::new(1, 0));
-        write_state_file(&path, PROGRESS_FORMAT_VERSION, &progress).unwrap();
-        let create_failure = || Err(io::ErrorKind::StorageFull.into());
-        ignore_failed_sync(&path, &progress, create_failure()).unwrap();
-        ignore_failed_sync(&path, &Progress::new(1, 1), create_failure()).unwrap_err();
+        write_progress_file(&path, &progress).unwrap();
+        let lock = Arc::new(OsDisk::open(directory.path()).unwrap());
+        let file = ProgressFile { path: path.clone(), _directory: lock };
+        let disk = Arc::<cassowary_storage::MemoryDisk>::default();
+        let spool = Spool::new(disk, Layout::Packed { stream_id: 0 }, Root::ZERO).unwrap();
+        let create_publication = || Publication(Some((file.clone(), spool.get_fingerprint())));
+        let count_completed = || read_progress_file(&path).unwrap().unwrap().completed_inputs.len();
+
+        let fail_write = |_: &Path, _: &Progress| Err(io::ErrorKind::StorageFull.into());
+        create_publication().reset_progress(true, fail_write).unwrap_err();
+        assert_eq!(count_completed(), 0);
+        let fail_sync = |path: &Path, progress: &Progress| {
+            write_progress_file(path, progress).and(Err(io::ErrorKind::StorageFull.into()))
+        };
+        create_publication().reset_progress(true, fail_sync).unwrap();
+        assert_eq!(count_completed(), 1);
     }
 
     #[tokio::test]

@@ -108,12 +108,24 @@ fn stale_history_permits_no_second_vote_in_the_epoch() {
     network.run_slots(80);
     remove_keys(&mut network, 0, &keys);
     import_keys(&mut network, 1, &keys, &stale_histories);
+    let earlier_vote_count = network.hosts[1].votes.len();
+    let shuffling = network.get_snapshot(1).head_state.get_shuffling(get_epoch(180)).unwrap();
+    let is_due = |key: &ValidatorKey| shuffling.find_assignment(key.index).unwrap().0 > 181 % 32;
+    assert!(keys.iter().any(is_due), "no key has a duty in the rest of the epoch");
     network.run_steps(1);
     let bounds = network.get_signer(1).0.get_keys().get_vote_bounds(keys[0].index).unwrap();
     assert!(bounds.min_source_epoch == 4 && bounds.min_target_epoch > get_epoch(180));
     // The harness fails on a vote that conflicts with one of host 0.
     network.run_slots(110);
     assert_eq!(count_included_votes(&network, &keys, 8), keys.len());
+    let list_target_epochs = |is_moved: bool| {
+        let has_index = |index: &_| keys.iter().any(|key| key.index == *index) == is_moved;
+        let votes = network.hosts[1].votes[earlier_vote_count..].iter();
+        let votes = votes.filter(|(_, signers)| signers.iter().any(has_index));
+        Vec::from_iter(votes.map(|(data, _)| data.target.epoch))
+    };
+    assert!(list_target_epochs(false).contains(&get_epoch(180)));
+    assert!(list_target_epochs(true).into_iter().min() > Some(get_epoch(180)));
 }
 
 #[test]

@@ -197,6 +197,8 @@ fn keys_of_a_stopped_node_vote_after_a_slow_move_once_they_are_accepted() {
     network.run_slots(30);
     move_keys(&mut network, 0);
     network.stop_node(0);
+    network.run_slots(130);
+    assert!(!has_voted(&network, 1));
     accept_moved_keys(&mut network);
     network.run_slots(130);
     assert!(has_voted(&network, 1));

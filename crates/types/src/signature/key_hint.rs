@@ -279,8 +279,13 @@ mod tests {
         }
         let hints = KeyHint::compute_all(&Vec::from_iter(&keys));
         assert_eq!(hints.len(), keys.len());
+        let hint_count = hints.iter().flatten().count();
+        assert!(hints[..101].iter().all(Option::is_some) && (500..1500).contains(&hint_count));
         for (key, hint) in keys.iter().zip(hints) {
             assert_eq!(hint.map(|it| it.0), KeyHint::compute(key).map(|it| it.0), "{key:?}");
+            // Without AVX-512 IFMA both are one function, so `decode` checks the curve equation and the sign.
+            let decoded = hint.and_then(|it| KeyHint::decode(key, &it.encode(key)));
+            assert_eq!(decoded.map(|it| it.0), hint.map(|it| it.0), "{key:?}");
         }
     }
 

@@ -136,15 +136,22 @@ fn block_promises_a_share_only_in_the_promised_slots() {
 
 #[test]
 fn late_aggregators_do_not_multiply_the_aggregates() {
-    let mut cluster = Cluster::new(16, 2048);
-    cluster.links = Box::new(|message, _| {
-        Some(Duration::from_secs(if message.topic == Topic::Aggregate { 11 } else { 0 }))
-    });
-    cluster.run_until(9);
-    let aggregates = cluster.iter_published::<Attestation>(|topic| topic == Topic::Aggregate);
-    let aggregates = Vec::from_iter(aggregates.map(|(_, vote)| vote.as_ssz_bytes()));
-    assert!(aggregates.len() > 8 * 9, "the voters must take their turn");
-    assert_eq!(BTreeSet::from_iter(aggregates).len(), 9, "one distinct message per slot");
+    // The backup publishes 2.5 s after the primary, and the voters 6 s after it.
+    for (delay_seconds, min_count) in [(7, 2 * 9), (11, 8 * 9 + 1)] {
+        let mut cluster = Cluster::new(16, 2048);
+        cluster.links = Box::new(move |message, _| {
+            Some(Duration::from_secs(if message.topic == Topic::Aggregate {
+                delay_seconds
+            } else {
+                0
+            }))
+        });
+        cluster.run_until(9);
+        let aggregates = cluster.iter_published::<Attestation>(|topic| topic == Topic::Aggregate);
+        let aggregates = Vec::from_iter(aggregates.map(|(_, vote)| vote.as_ssz_bytes()));
+        assert!(aggregates.len() >= min_count, "the later roles must take their turn");
+        assert_eq!(BTreeSet::from_iter(aggregates).len(), 9, "one distinct message per slot");
+    }
 }
 
 #[test]
