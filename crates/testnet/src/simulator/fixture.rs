@@ -31,6 +31,7 @@ pub const FIRST_DEPOSITS: std::ops::Range<u64> = 128..144;
 const SECOND_DEPOSITS: std::ops::Range<u64> = 144..176;
 const LARGE_STAKE_INCREMENTS: [u64; 2] = [600, 1000];
 
+/// The first five kinds exist at each chain version, and have no users.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FixtureKind {
     Genesis,
@@ -46,14 +47,11 @@ pub enum FixtureKind {
     Upgrading,
     /// Like `Upgrading`, but at that version from genesis, with validators in every queue.
     Staking,
-    /// Like `Genesis` and `Short`, at the newest version and without users.
-    GenesisV2,
-    ShortV2,
-    /// Like `ShortV2`. `FIRST_DEPOSITS` are activated in the run's second epoch, and `SECOND_DEPOSITS` five later.
+    /// Like `Short`. `FIRST_DEPOSITS` are activated in the run's second epoch, and `SECOND_DEPOSITS` five later.
     Activating,
     /// The same under chain version 2, whose blocks let both sides of a partition finalize.
     ActivatingV2,
-    /// Like `ShortV2`. `FIRST_DEPOSITS` are active, and have just requested their exit.
+    /// Like `Short`. `FIRST_DEPOSITS` are active, and have just requested their exit.
     Exiting,
 }
 
@@ -61,6 +59,11 @@ impl FixtureKind {
     /// Users send operations only in these runs.
     pub fn has_upgrade(self) -> bool {
         matches!(self, Self::Upgrading | Self::Staking)
+    }
+
+    /// Returns whether the kind exists at each chain version.
+    pub fn has_each_version(self) -> bool {
+        !self.has_upgrade() && !self.has_large_stakes()
     }
 
     fn has_large_stakes(self) -> bool {
@@ -127,9 +130,15 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn get_shared(kind: FixtureKind) -> &'static Self {
-        static FIXTURES: [OnceLock<Fixture>; 12] = [const { OnceLock::new() }; 12];
+        Self::get_shared_at_version(kind, LATEST_CHAIN_VERSION)
+    }
+
+    /// `chain_version` is from 1 to `LATEST_CHAIN_VERSION`, and is the latest unless `kind.has_each_version()`.
+    pub fn get_shared_at_version(kind: FixtureKind, chain_version: u64) -> &'static Self {
+        static FIXTURES: [[OnceLock<Fixture>; 10]; LATEST_CHAIN_VERSION as usize] =
+            [const { [const { OnceLock::new() }; 10] }; LATEST_CHAIN_VERSION as usize];
         let first_slot = match kind {
-            FixtureKind::Genesis | FixtureKind::GenesisV2 => 0,
+            FixtureKind::Genesis => 0,
             FixtureKind::Long => SLOTS_PER_PERIOD - 2 * SLOTS_PER_EPOCH - 1,
             FixtureKind::Upgrading | FixtureKind::Staking => SLOTS_PER_PERIOD - SLOTS_PER_EPOCH - 1,
             _ => 22 * SLOTS_PER_EPOCH - 1,
@@ -139,12 +148,18 @@ impl Fixture {
             FixtureKind::Uneven => 16_384,
             _ => 128,
         };
-        FIXTURES[kind as usize].get_or_init(|| {
-            Self::build(first_slot, validator_count, kind).expect("the fixture's chain is valid")
+        FIXTURES[chain_version as usize - 1][kind as usize].get_or_init(|| {
+            Self::build(first_slot, validator_count, kind, chain_version)
+                .expect("the fixture's chain is valid")
         })
     }
 
-    fn build(first_slot: Slot, validator_count: usize, kind: FixtureKind) -> Result<Self> {
+    fn build(
+        first_slot: Slot,
+        validator_count: usize,
+        kind: FixtureKind,
+        chain_version: u64,
+    ) -> Result<Self> {
         let parameters = Parameters { min_churn_increments: 64, ..Parameters::DEFAULT };
         let mut options = GenesisOptions {
             seed: KEY_SEED,
@@ -152,11 +167,8 @@ impl Fixture {
             has_uneven_balances: kind == FixtureKind::Uneven,
             genesis_time: GENESIS_TIME,
             slot_duration_ms: SLOT_DURATION.as_millis() as u64,
-            parameters: matches!(
-                kind,
-                FixtureKind::Staking | FixtureKind::GenesisV2 | FixtureKind::ShortV2
-            )
-            .then_some(parameters),
+            parameters: (chain_version > 1 && kind != FixtureKind::Upgrading).then_some(parameters),
+            ledger_version: chain_version,
             account_count: FUNDED_ACCOUNT_COUNT as usize,
             ..GenesisOptions::default()
         };

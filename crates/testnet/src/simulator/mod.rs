@@ -36,6 +36,8 @@ mod wallets;
 
 use std::time::Duration;
 
+use cassowary_types::LATEST_CHAIN_VERSION;
+
 pub use family::Family;
 pub use join::{JoinOptions, JoinReport, measure_join};
 pub use propagation::{PropagationOptions, PropagationReport, measure_propagation};
@@ -48,11 +50,31 @@ pub fn describe_scenario(family: Family, seed: u64) -> String {
     generator::generate_scenario(family, seed).to_string()
 }
 
-/// Runs one scenario. The result depends only on `family` and `seed`.
+/// Returns the options of `cassowary simulate` that repeat a run.
+pub fn format_run_options(family: Family, seed: u64, chain_version: u64) -> String {
+    let options = format!("--family {family} --seed {seed}");
+    match chain_version {
+        LATEST_CHAIN_VERSION => options,
+        _ => format!("{options} --chain-version {chain_version}"),
+    }
+}
+
+/// Returns whether `family` runs under earlier chain versions too. The others choose their own.
+pub fn has_each_version(family: Family) -> bool {
+    generator::generate_scenario(family, 0).fixture.has_each_version()
+}
+
+/// Runs one scenario under the latest chain version.
 pub fn run_seed(family: Family, seed: u64) -> RunReport {
-    let result = run_in_named_thread(format!("--family {family} --seed {seed}"), move || {
+    run_seed_at_version(family, seed, LATEST_CHAIN_VERSION)
+}
+
+/// Runs one scenario. The result depends only on the arguments. An earlier `chain_version` needs `has_each_version(family)`.
+pub fn run_seed_at_version(family: Family, seed: u64, chain_version: u64) -> RunReport {
+    let result = run_in_named_thread(format_run_options(family, seed, chain_version), move || {
         let scenario = generator::generate_scenario(family, seed);
-        simulation::Simulation::new(&scenario, seed).map(simulation::Simulation::run_to_end)
+        simulation::Simulation::with_version(&scenario, seed, chain_version)
+            .map(simulation::Simulation::run_to_end)
     });
     result.unwrap_or_else(|error| RunReport {
         violation: Some(format!("{error:#}")),

@@ -66,8 +66,13 @@ pub struct Simulation<'a> {
 }
 
 impl<'a> Simulation<'a> {
+    #[cfg(test)]
     pub fn new(scenario: &'a Scenario, seed: u64) -> Result<Self> {
-        let fixture = Fixture::get_shared(scenario.fixture);
+        Self::with_version(scenario, seed, cassowary_types::LATEST_CHAIN_VERSION)
+    }
+
+    pub fn with_version(scenario: &'a Scenario, seed: u64, chain_version: u64) -> Result<Self> {
+        let fixture = Fixture::get_shared_at_version(scenario.fixture, chain_version);
         let start_time = fixture.config.get_slot_start(fixture.first_slot);
         let lead_time = if fixture.first_slot == 0 { SLOT_DURATION / 2 } else { Duration::ZERO };
         let network = Network::new(seed, &scenario.roles, start_time - lead_time);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cassowary_links::AccessLink;
+use cassowary_types::LATEST_CHAIN_VERSION;
 
 use super::builder::LARGE_PAYLOAD_SLOT_COUNT;
 use super::fixture::{Fixture, FixtureKind};
@@ -10,24 +11,41 @@ use super::generator::{HOUR_MS, generate_scenario};
 use super::scenario::{Crash, Directory, Fault, HostSet, Role, Scenario};
 use super::signer::{SignerFault, SignerSetup};
 use super::simulation::Simulation;
-use super::{Counters, Family, SLOT_DURATION, run_seed};
+use super::{Counters, Family, SLOT_DURATION, format_run_options, run_seed, run_seed_at_version};
 
 /// Any change to a datagram changes a run. These run as well until a rare event has occurred.
 const EXTRA_SEEDS: std::ops::Range<u64> = 100..164;
 
-/// Fails on a violation, or if a counter in `expected_names` stays zero.
+fn check_run(family: Family, seed: u64, chain_version: u64) -> Counters {
+    let report = run_seed_at_version(family, seed, chain_version);
+    let options = format_run_options(family, seed, chain_version);
+    assert_eq!(report.violation, None, "cassowary simulate {options}");
+    report.counters
+}
+
+/// Fails on a violation, or if a counter in `expected_names` stays zero under the latest chain version.
+/// Version 1 restarts without nonces, so the first seed of such a family, and each seed from 1,000 on, also runs under it.
 fn check_seeds(
     family: Family,
     seeds: impl IntoIterator<Item = u64>,
     expected_names: &str,
 ) -> Counters {
     let check_seed = |seed, counters: &mut Counters| {
-        let report = run_seed(family, seed);
-        assert_eq!(report.violation, None, "cassowary simulate --family {family} --seed {seed}");
-        counters.merge_counts(&report.counters);
+        counters.merge_counts(&check_run(family, seed, LATEST_CHAIN_VERSION));
     };
     let (mut counters, mut extra_seeds) = (Counters::default(), EXTRA_SEEDS);
-    seeds.into_iter().for_each(|seed| check_seed(seed, &mut counters));
+    let has_restarts = family.has_uneven_hosts()
+        || matches!(
+            family,
+            Family::Crash | Family::Rollback | Family::Outage | Family::Clock | Family::Signer
+        );
+    for (index, seed) in seeds.into_iter().enumerate() {
+        check_seed(seed, &mut counters);
+        // Version 1 does not resist a replay.
+        if has_restarts && family != Family::Replay && (index == 0 || seed >= 1000) {
+            check_run(family, seed, 1);
+        }
+    }
     for name in expected_names.split_whitespace() {
         while counters.get_count(name) == 0 {
             let Some(seed) = extra_seeds.next() else {
@@ -64,9 +82,9 @@ fn restart_on_a_fast_clock_that_is_soon_corrected_is_checked_as_a_quick_restart(
         ],
         fault_slot_count: 52,
     };
-    for seed in 0..3 {
-        let report = Simulation::new(&scenario, seed).unwrap().run_to_end();
-        assert_eq!(report.violation, None, "seed {seed}");
+    for (seed, chain_version) in (0..3).flat_map(|seed| [(seed, 1), (seed, LATEST_CHAIN_VERSION)]) {
+        let report = Simulation::with_version(&scenario, seed, chain_version).unwrap().run_to_end();
+        assert_eq!(report.violation, None, "seed {seed}, version {chain_version}");
     }
 }
 
@@ -147,7 +165,7 @@ fn measure_answer_delay(is_flooded: bool, is_outage: bool, seed: u64) -> Duratio
     let crash_time = 3 * SLOT_DURATION + SLOT_DURATION * (seed % 8) as u32 / 8;
     let hosts = 0..if is_outage { 3 } else { 1 };
     let scenario = Scenario {
-        fixture: FixtureKind::GenesisV2,
+        fixture: FixtureKind::Genesis,
         roles: validators.into_iter().chain(vec![keyless_role(Vec::new()); 8]).collect(),
         boot_node_count: 2,
         target_peer_count: 12,
@@ -191,6 +209,7 @@ fn print_delays_of_a_flood_of_nonces() {
 #[test]
 fn promises_hold_with_nonces_and_under_a_replay() {
     check_seeds(Family::Nonce, [2, 5, 9], "slow_clocks power_losses");
+    check_run(Family::Nonce, 2, 2);
     check_seeds(Family::Replay, [0], "replayed_messages flooded_nonces checked_restores");
 }
 
@@ -246,7 +265,7 @@ fn signer_votes_through_its_one_node_that_has_peers() {
         (SLOT_DURATION * 100, Fault::Partition(vec![(isolated, others), (others, isolated)])),
         (SLOT_DURATION * 196, Fault::Partition(Vec::new())),
     ];
-    let scenario = create_signer_scenario(FixtureKind::GenesisV2, 32, 3, faults, 199);
+    let scenario = create_signer_scenario(FixtureKind::Genesis, 32, 3, faults, 199);
     assert_eq!(Simulation::new(&scenario, 0).unwrap().run_to_end().violation, None);
 }
 
@@ -259,11 +278,9 @@ fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
         Fault::Crash(host, Crash { downtime: SLOT_DURATION * slot_count, ..Crash::EXIT })
     };
     let [isolated, others] = [2..3, 0..2].map(HostSet::from_iter);
-    for (fixture, is_restarted) in [
-        (FixtureKind::GenesisV2, false),
-        (FixtureKind::GenesisV2, true),
-        (FixtureKind::Genesis, false),
-    ] {
+    for (chain_version, is_restarted) in
+        [(LATEST_CHAIN_VERSION, false), (LATEST_CHAIN_VERSION, true), (1, false)]
+    {
         // With over half of the stake, the restarted host would be its own answer.
         let key_count = if is_restarted { 64 } else { 76 };
         let setup = SignerSetup {
@@ -280,13 +297,13 @@ fn node_that_reaches_only_its_signer_keeps_no_other_node_waiting() {
         ];
         faults.extend(is_restarted.then(|| (get_time(102), crash(2, 8))));
         faults.push((get_time(150), Fault::Partition(Vec::new())));
-        let scenario = create_signer_scenario(fixture, key_count, 2, faults, 153);
-        let report = Simulation::new(&scenario, 0).unwrap().run_to_end();
-        assert_eq!(report.violation, None, "{fixture:?}, is_restarted {is_restarted}");
+        let scenario = create_signer_scenario(FixtureKind::Genesis, key_count, 2, faults, 153);
+        let report = Simulation::with_version(&scenario, 0, chain_version).unwrap().run_to_end();
+        assert_eq!(report.violation, None, "version {chain_version}, is_restarted {is_restarted}");
         // The heal comes 40 slots after the restarts. The isolated host waits for it, and the other two must not.
         let max_count = 2 * 20 + if is_restarted { 44 } else { 0 };
         let count = report.counters.get_count("node_slots_without_a_head");
-        assert!(count < max_count, "{fixture:?}, is_restarted {is_restarted}: {count}");
+        assert!(count < max_count, "version {chain_version}, is_restarted {is_restarted}: {count}");
     }
 }
 
@@ -497,7 +514,7 @@ fn promises_hold_under_combined_restores() {
 
 #[test]
 fn every_node_follows_the_first_blocks_after_an_outage_of_weeks() {
-    check_seeds(Family::LongOutage, [0], "checked_catch_ups");
+    check_seeds(Family::LongOutage, [0], "checked_catch_ups accepted_old_checkpoints");
 }
 
 #[test]

@@ -5,7 +5,10 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use cassowary_testnet::simulator::{Counters, Family, describe_scenario, run_seed};
+use cassowary_testnet::simulator::{
+    Counters, Family, describe_scenario, format_run_options, has_each_version, run_seed_at_version,
+};
+use cassowary_types::LATEST_CHAIN_VERSION;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,6 +21,9 @@ pub struct Arguments {
     /// The kind of scenario. By default, each seed selects one of the short families with faults.
     #[arg(long)]
     family: Option<Family>,
+    /// The chain version of the genesis. Families with upgrades or deposits choose their own.
+    #[arg(long, default_value_t = LATEST_CHAIN_VERSION, value_parser = clap::value_parser!(u64).range(1..=LATEST_CHAIN_VERSION))]
+    chain_version: u64,
     /// Default: one per core.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -27,7 +33,12 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { seed: first_seed, count, family, threads, fail_fast } = arguments;
+    let Arguments { seed: first_seed, count, family, chain_version, threads, fail_fast } =
+        arguments;
+    anyhow::ensure!(
+        chain_version == LATEST_CHAIN_VERSION || family.is_none_or(has_each_version),
+        "--chain-version is {chain_version}, but this --family chooses its own chain versions"
+    );
     let select_family = |seed| family.unwrap_or_else(|| Family::from_seed(seed));
     if count == 1 {
         println!("{}", describe_scenario(select_family(first_seed), first_seed));
@@ -42,11 +53,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             && index < count
         {
             let seed = first_seed.wrapping_add(index);
-            let report = run_seed(select_family(seed), seed);
+            let report = run_seed_at_version(select_family(seed), seed, chain_version);
             run_count.fetch_add(1, Ordering::Relaxed);
             if let Some(violation) = &report.violation {
                 failure_count.fetch_add(1, Ordering::Relaxed);
-                println!("violation: --family {} --seed {seed}: {violation}", select_family(seed));
+                let options = format_run_options(select_family(seed), seed, chain_version);
+                println!("violation: {options}: {violation}");
             }
             totals.lock().iter_mut().for_each(|totals| totals.merge_counts(&report.counters));
             for (name, count) in report.counters.iter_maxima() {

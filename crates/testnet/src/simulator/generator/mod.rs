@@ -82,7 +82,7 @@ pub fn generate_scenario(family: Family, seed: u64) -> Scenario {
             let cycle = seed as usize / LEDGER_FAULTS.len();
             Some([FixtureKind::Upgrading, FixtureKind::Staking][cycle % 2])
         }
-        Family::Nonce | Family::Replay => Some(FixtureKind::ShortV2),
+        Family::Nonce | Family::Replay => Some(FixtureKind::Short),
         _ => None,
     };
     let is_late = family == Family::LateSchedule;

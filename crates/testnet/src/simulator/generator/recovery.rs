@@ -47,13 +47,12 @@ impl Generator {
     /// Any host can be the only boot node, have no validator or lose its directories.
     pub(super) fn with_uneven_hosts(
         family: Family,
-        is_version_2: bool,
+        has_small_fixture: bool,
         mut random: Random,
     ) -> Self {
         let fixture = match random.random_range(0..12) {
-            0 | 1 if is_version_2 => FixtureKind::GenesisV2,
-            _ if is_version_2 => FixtureKind::ShortV2,
             0 | 1 => FixtureKind::Genesis,
+            _ if has_small_fixture => FixtureKind::Short,
             2 => FixtureKind::Long,
             3 if Family::ROTATION.contains(&family) => FixtureKind::Uneven,
             _ => FixtureKind::Short,

@@ -23,9 +23,9 @@ impl Generator {
         let fixture = self.draw_item(&[
             FixtureKind::Genesis,
             FixtureKind::Short,
-            FixtureKind::GenesisV2,
-            FixtureKind::ShortV2,
-            FixtureKind::ShortV2,
+            FixtureKind::Genesis,
+            FixtureKind::Short,
+            FixtureKind::Short,
         ]);
         let Fixture { first_slot, validator_count, .. } = *Fixture::get_shared(fixture);
         let mut validators = Vec::from_iter(0..validator_count as ValidatorIndex);

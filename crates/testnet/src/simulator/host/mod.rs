@@ -341,9 +341,10 @@ impl Host {
     /// Returns the restart that follows `error`, if the node is allowed to stop with it.
     fn find_expected_exit(&mut self, error: &anyhow::Error, world: &mut World) -> Option<Crash> {
         if let Some(ProtocolError::TrustExpired(expiry)) = error.downcast_ref() {
-            // Only this fixture's withdrawal delay is short enough for a run to exceed it.
-            let is_short = world.scenario.fixture == super::fixture::FixtureKind::Staking;
-            let delay_epochs = Some(super::fixture::STAKING_DELAY_EPOCHS).filter(|_| is_short)?;
+            let delay_epochs = match world.scenario.fixture {
+                super::fixture::FixtureKind::Staking => super::fixture::STAKING_DELAY_EPOCHS,
+                _ => world.fixture.finalized.state.get_parameters()?.withdrawal_delay_epochs,
+            };
             let delay_slots = cassowary_types::get_start_slot(delay_epochs);
             let delay_ms = delay_slots * world.fixture.config.slot_duration_ms;
             // The operator of an old or empty directory gives a recent `--checkpoint`, which has to suffice.
@@ -354,6 +355,12 @@ impl Host {
                 && self.checkpoint.replace(checkpoint) != Some(checkpoint)
             {
                 world.network.counters.increment("expired_starts");
+            } else if expiry.trusted_epoch + delay_epochs < expiry.epoch
+                && checkpoint.epoch + delay_epochs < expiry.epoch
+                && std::mem::replace(&mut self.disks.trusted_epoch, expiry.epoch) < expiry.epoch
+            {
+                // After an outage of that length no checkpoint is recent, which leaves `--accept-old-checkpoint`.
+                world.network.counters.increment("accepted_old_checkpoints");
             } else {
                 return None;
             }
