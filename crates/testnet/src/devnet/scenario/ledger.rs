@@ -1,4 +1,4 @@
-//! Chain version 2 in a scenario: its upgrades, and the operations that clients submit.
+//! The ledger in a scenario: its upgrades, and the operations that clients submit.
 
 use std::collections::BTreeMap;
 
@@ -15,10 +15,11 @@ const QUEUE_FILL_EPOCHS: Epoch = 16;
 /// A smaller network's accounts cannot pay for a deposit beside the history's operations.
 const MIN_DEPOSITING_VALIDATOR_COUNT: usize = 256;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Ledger {
-    /// Epochs from genesis, in the history or in the run. 0 starts at version 2, and none stays at version 1.
+    /// Epochs from genesis, in the history or in the run. The default, `[0]`, starts at the latest chain version,
+    /// and `[]` stays at version 1.
     pub upgrade_epochs: Vec<Epoch>,
     /// They apply from the first upgrade.
     pub parameters: BTreeMap<String, u64>,
@@ -44,6 +45,12 @@ pub struct OperationLoad {
     pub count: usize,
     /// Selects the node that gets them, and that runs the deposited validators. Defaults to the first.
     pub node: Option<String>,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self { upgrade_epochs: vec![0], parameters: BTreeMap::new(), churn: false }
+    }
 }
 
 impl Ledger {
