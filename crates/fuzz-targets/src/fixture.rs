@@ -54,7 +54,7 @@ impl Fixture {
         let options = GenesisOptions {
             seed: KEY_SEED,
             validator_count: VALIDATOR_COUNT,
-            ..Default::default()
+            ..GenesisOptions::create_version_1()
         };
         let schedule = Schedule::new(vec![options.derive_upgrade(256)]).unwrap();
         let mut builder = ChainBuilder::with_options(&GenesisOptions { schedule, ..options });

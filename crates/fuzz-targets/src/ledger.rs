@@ -14,7 +14,8 @@ const ACCOUNT_COUNT: usize = 3;
 
 /// A chain of version 2 whose registry has grown, with a deposit and a bid that are pending.
 pub static LEDGER_CHAIN: LazyLock<(ChainBuilder, Anchor)> = LazyLock::new(|| {
-    let options = GenesisOptions { account_count: ACCOUNT_COUNT, ..GenesisOptions::default() };
+    let options =
+        GenesisOptions { account_count: ACCOUNT_COUNT, ..GenesisOptions::create_version_1() };
     let upgrade = Upgrade {
         parameters: [("withdrawal_delay_epochs".into(), 8)].into(),
         ..options.derive_upgrade(256)

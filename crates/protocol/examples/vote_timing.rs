@@ -77,7 +77,7 @@ fn build_gossip(builder: &ChainBuilder) -> Result<Vec<(&'static str, Topic, Vec<
 }
 
 fn main() -> Result<()> {
-    let mut builder = ChainBuilder::new(1, VALIDATOR_COUNT);
+    let mut builder = ChainBuilder::create_version_1(1, VALIDATOR_COUNT);
     let config = builder.get_config().clone();
     let (mut chain, mut pools) = (open_chain(&builder)?, Pools::new());
     let (mut signing_chain, mut signing_pools) = (open_chain(&builder)?, Pools::new());

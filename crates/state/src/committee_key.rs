@@ -154,8 +154,11 @@ mod tests {
                 let next_epoch = state.get_epoch() + 1;
                 has_exit = state.get_shuffling(next_epoch).unwrap().get_active_count() < 300;
                 assert!(next_epoch < 16, "no validator has exited");
-                process_slots(&mut state, get_start_slot(next_epoch), builder.get_config())
-                    .unwrap();
+                // An exit waits for finality.
+                while builder.get_state().get_epoch() < next_epoch {
+                    builder.build_unsigned_block(&BlockOptions::default()).unwrap();
+                }
+                state = (**builder.get_state()).clone();
             }
         }
     }

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder};
+use cassowary_state::{BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions};
 
 use super::duty_counter::Outcomes;
 use super::*;
@@ -35,7 +35,12 @@ impl HeadChain for TestChain {
 
 impl TestChain {
     fn new() -> Self {
-        let builder = ChainBuilder::new(1, VALIDATOR_COUNT as usize);
+        // Without an owner, no reward is withdrawn.
+        let builder = ChainBuilder::with_options(&GenesisOptions {
+            validator_count: VALIDATOR_COUNT as usize,
+            account_count: 0,
+            ..GenesisOptions::default()
+        });
         Self { genesis_state: builder.get_state().clone(), builder, blocks: BTreeMap::new() }
     }
 
@@ -133,7 +138,9 @@ fn rewards_follow_a_reorganization_across_the_end_of_an_epoch() {
         let orphans = chain.blocks.split_off(&(fork_slot + 1));
         chain.builder = chain.builder.fork_at(chain.blocks[&fork_slot].state.clone());
         while chain.get_head_slot() < 165 {
-            chain.add_block(BlockOptions { participation: 0.7, ..Default::default() });
+            // Without the graffiti, a block can equal the one that it replaces.
+            let graffiti = cassowary_types::Root::repeat_byte(1);
+            chain.add_block(BlockOptions { participation: 0.7, graffiti, ..Default::default() });
         }
         history.advance(&chain);
         assert!(orphans.values().all(|built| history.find_block(built.root).is_none()));

@@ -36,13 +36,17 @@ const CHANNEL_CAPACITY: usize = 4096;
 
 /// Returns a chain with 1 s slots whose clock is at `current_slot`.
 pub fn create_chain_builder(current_slot: Slot) -> ChainBuilder {
+    create_chain_builder_with(current_slot, GenesisOptions::default())
+}
+
+pub fn create_chain_builder_with(current_slot: Slot, options: GenesisOptions) -> ChainBuilder {
     ChainBuilder::with_options(&GenesisOptions {
         seed: SEED,
         validator_count: 64,
         builder_count: 2,
         genesis_time: read_system_time().as_secs() - current_slot,
         slot_duration_ms: 1000,
-        ..GenesisOptions::default()
+        ..options
     })
 }
 

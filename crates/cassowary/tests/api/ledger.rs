@@ -13,7 +13,7 @@ use cassowary_types::{
 };
 use serde_json::{Value, json};
 
-use crate::fixture::{SEED, TestNode, create_chain_builder};
+use crate::fixture::{SEED, TestNode, create_chain_builder_with};
 
 const OPERATIONS_PATH: &str = "/cassowary/v1/operations";
 
@@ -182,7 +182,7 @@ async fn accounts_supply_and_statuses_follow_a_deposit_and_an_exit() {
 
 #[tokio::test]
 async fn version_1_has_no_ledger_but_takes_valid_slashings() {
-    let mut builder = create_chain_builder(10);
+    let mut builder = create_chain_builder_with(10, GenesisOptions::create_version_1());
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     node.extend_chain(&mut builder, 1..3);
     let (code, message) = node.get_error("/cassowary/v1/supply").await;

@@ -82,7 +82,8 @@ impl Archived {
 
 #[tokio::test]
 async fn every_kind_of_old_slot_has_the_state_of_the_transition() {
-    let options = GenesisOptions { seed: SEED, account_count: 1, ..Default::default() };
+    let options =
+        GenesisOptions { seed: SEED, account_count: 1, ..GenesisOptions::create_version_1() };
     let schedule = Schedule::new(vec![options.derive_upgrade(get_epoch(UPGRADE_SLOT))]).unwrap();
     let builder = ChainBuilder::with_options(&GenesisOptions { schedule, ..options });
     let slots = (1..400).chain(8100..9200);

@@ -7,10 +7,8 @@ use cassowary_state::{ChainBuilder, GenesisOptions};
 use cassowary_types::{NetworkConfig, Parameters, Root, Schedule, Slot, Upgrade, read_system_time};
 use serde_json::json;
 
-use crate::fixture::TestNode;
-use crate::light_client::{
-    assert_failure, create_plain_command, read_last_line, run_command, start_node,
-};
+use crate::fixture::{TestNode, create_chain_builder_with};
+use crate::light_client::{assert_failure, create_plain_command, read_last_line, run_command};
 use crate::light_client_faults::{GENESIS_PATH, edit_genesis, start_proxy};
 
 async fn run_light_client(url: &str, trusted_root: Root, arguments: &[&str]) -> Output {
@@ -86,7 +84,7 @@ async fn root_of_version_1_ages_from_the_upgrade() {
             genesis_time: read_system_time().as_secs() - clock_epoch * 32,
             slot_duration_ms: 1000,
             schedule: schedule.clone(),
-            ..GenesisOptions::default()
+            ..GenesisOptions::create_version_1()
         });
         let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
         let root = node.extend_chain(&mut builder, (1..=170).chain(8192..8360))[31].root;
@@ -117,7 +115,10 @@ async fn root_of_version_1_ages_from_the_upgrade() {
 /// The server's chain can be a fork that omits an upgrade, and its clock can hide that it is stale.
 #[tokio::test]
 async fn root_of_version_1_is_not_followed_without_the_network_file() {
-    let (node, block) = start_node(1).await;
+    let mut builder = create_chain_builder_with(170, GenesisOptions::create_version_1());
+    let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
+    let block = node.extend_chain(&mut builder, 1..=170).swap_remove(63);
+    node.archive();
     let url = node.client.get_url();
     for argument in ["--finalized-count=1", "--slot=70"] {
         assert_failure(run_light_client(url, block.root, &[argument]).await, "give --network");

@@ -77,7 +77,7 @@ mod tests {
     fn version_1_has_no_operation_topic() {
         let mut subscriptions = Subscriptions::default();
         subscriptions.update_topics(
-            &mut open_chain(&ChainBuilder::new(1, 64)),
+            &mut open_chain(&ChainBuilder::create_version_1(1, 64)),
             &[3],
             &mut Vec::new(),
         );

@@ -78,7 +78,9 @@ fn create_builder() -> ChainBuilder {
 #[test]
 fn lost_payloads_of_a_long_fork_do_not_keep_a_node_from_its_peers_head() {
     let fork = build_chain(&mut create_builder(), 1..=400, PayloadStatus::Full);
-    let blocks = build_chain(&mut create_builder(), 401..=408, PayloadStatus::Full);
+    // Neither branch has a vote, so the higher root wins.
+    let build_from = |slot| build_chain(&mut create_builder(), slot..slot + 8, PayloadStatus::Full);
+    let blocks = (401..).map(build_from).find(|blocks| blocks[0].root > fork[0].root).unwrap();
     let mut harness = Harness::start_after(&blocks, 1);
     [&fork, &blocks].iter().for_each(|blocks| harness.import_blocks(blocks));
     let status = harness.build_status(&[&blocks[7]]);

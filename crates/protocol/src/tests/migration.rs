@@ -24,7 +24,8 @@ type Position = (String, u64);
 impl OldLog {
     /// Starts with the keys, the state and the records of genesis.
     fn new() -> Self {
-        let (disk, builder) = (Arc::new(MemoryDisk::default()), ChainBuilder::new(1, 64));
+        let (disk, builder) =
+            (Arc::new(MemoryDisk::default()), ChainBuilder::create_version_1(1, 64));
         let store = ChainStore::open(disk.clone(), builder.get_config()).unwrap();
         store.initialize(builder.get_anchor()).unwrap();
         let record = store.read_required_record(builder.get_anchor().checkpoint.root).unwrap();

@@ -24,8 +24,10 @@ static COMMON: LazyLock<(ChainBuilder, Vec<BuiltBlock>)> = LazyLock::new(|| {
         [("max_payload_bytes", MAX_PAYLOAD_BYTES as u64), ("withdrawal_delay_epochs", 16)];
     let parameters = parameters.map(|(name, value)| (name.into(), value)).into();
     let schedule = Schedule::new(vec![Upgrade { parameters, ..Upgrade::new(256) }]).unwrap();
-    let mut builder =
-        ChainBuilder::with_options(&GenesisOptions { schedule, ..Default::default() });
+    let mut builder = ChainBuilder::with_options(&GenesisOptions {
+        schedule,
+        ..GenesisOptions::create_version_1()
+    });
     let blocks = build_blocks(&mut builder, UPGRADE_SLOT - 128..UPGRADE_SLOT);
     (builder, blocks)
 });

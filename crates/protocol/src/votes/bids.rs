@@ -275,7 +275,8 @@ mod tests {
     fn first_bid_of_version_2_is_covered_by_the_funds_of_the_upgrade() {
         let upgrade = Upgrade { builder_funds: 10 * BUILDER_COUNT, ..Upgrade::new(256) };
         let schedule = Schedule::new(vec![upgrade]).unwrap();
-        let mut fixture = create_fixture(GenesisOptions { schedule, ..Default::default() });
+        let mut fixture =
+            create_fixture(GenesisOptions { schedule, ..GenesisOptions::create_version_1() });
         let options = BlockOptions { slot: Some(SLOTS_PER_PERIOD - 1), ..Default::default() };
         let built = fixture.builder.build_block(&options).unwrap();
         // The regeneration budget spreads the gap over several slots.

@@ -40,7 +40,7 @@ pub struct GenesisOptions {
     pub genesis_time: u64,
     pub slot_duration_ms: u64,
     /// `Some` starts at `ledger_version`, where account 0 owns all validators and builders, and the
-    /// builders share 1% of the stake.
+    /// builders share 1% of the stake. `None` starts at version 1.
     pub parameters: Option<Parameters>,
     /// The chain version of a genesis with `parameters`, and of `derive_upgrade`.
     pub ledger_version: u64,
@@ -59,7 +59,7 @@ impl Default for GenesisOptions {
             has_uneven_balances: false,
             genesis_time: 0,
             slot_duration_ms: 12_000,
-            parameters: None,
+            parameters: Some(Parameters::DEFAULT),
             ledger_version: LATEST_CHAIN_VERSION,
             account_count: 2,
             schedule: Schedule::default(),
@@ -68,6 +68,11 @@ impl Default for GenesisOptions {
 }
 
 impl GenesisOptions {
+    /// Returns the default options at chain version 1.
+    pub fn create_version_1() -> Self {
+        Self { parameters: None, ..Self::default() }
+    }
+
     fn derive_balance(&self, index: u64) -> Gwei {
         let multiplier = match derive_bytes("balance", self.seed, index)[0] {
             _ if !self.has_uneven_balances => 1,

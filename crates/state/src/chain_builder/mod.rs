@@ -114,9 +114,15 @@ pub struct ChainBuilder {
 }
 
 impl ChainBuilder {
-    /// Starts a network with equal balances and the stand-in scheme.
+    /// Starts a network of the latest chain version, with equal balances and the stand-in scheme.
     pub fn new(seed: u64, validator_count: usize) -> Self {
         Self::with_options(&GenesisOptions { seed, validator_count, ..GenesisOptions::default() })
+    }
+
+    /// Like `new`, at chain version 1.
+    pub fn create_version_1(seed: u64, validator_count: usize) -> Self {
+        let options = GenesisOptions::create_version_1();
+        Self::with_options(&GenesisOptions { seed, validator_count, ..options })
     }
 
     /// # Panics

@@ -13,9 +13,20 @@ use cassowary_types::Slot;
 use crate::{BlockOptions, BuiltBlock, ChainBuilder, GenesisOptions, apply_block};
 
 fn create_uneven_builder(validator_count: usize) -> ChainBuilder {
-    let options =
-        GenesisOptions { validator_count, has_uneven_balances: true, ..GenesisOptions::default() };
-    ChainBuilder::with_options(&options)
+    create_uneven_builder_at_version(validator_count, cassowary_types::LATEST_CHAIN_VERSION)
+}
+
+/// The validators have no owner, so their rewards stay in their balances.
+fn create_uneven_builder_at_version(validator_count: usize, chain_version: u64) -> ChainBuilder {
+    let options = GenesisOptions::default();
+    ChainBuilder::with_options(&GenesisOptions {
+        validator_count,
+        has_uneven_balances: true,
+        parameters: options.parameters.filter(|_| chain_version > 1),
+        ledger_version: chain_version,
+        account_count: 0,
+        ..options
+    })
 }
 
 /// Builds a block, and checks that a verifying node accepts it and its payload.

@@ -217,10 +217,15 @@ fn compute_vote_rewards(state: &BeaconState, finalized_epoch: Epoch) -> Vec<(Gwe
     let total_weight: u64 = state.columns.effective_balances.iter().map(u64::from).sum();
     let base_reward = 64_000_000_000 / (total_weight * 1_000_000_000).isqrt();
     let is_leaking = previous_epoch - finalized_epoch > 4;
+    // With a ledger, only a majority lets the others leak.
+    let is_suspended = state.ledger.is_some() && is_leaking && 2 * flag_weights[1] <= total_weight;
     let compute_row = |(index, mask): (usize, &[bool; FLAG_COUNT])| {
         let weight = u64::from(state.columns.effective_balances.get(index));
         let mut balance = state.columns.balances.get(index);
         let mut score = state.columns.inactivity_scores.get(index);
+        if is_suspended {
+            return (balance, score);
+        }
         for (flag, share) in [14, 26, 14].into_iter().enumerate() {
             if mask[flag] && !is_leaking {
                 balance +=
@@ -257,16 +262,20 @@ fn check_epoch_transition(state: &BeaconState, config: &NetworkConfig) {
 
 #[test]
 fn random_chain_matches_naive_roots_weights_and_rewards() {
-    let mut builder = create_uneven_builder(2500);
+    (1..=LATEST_CHAIN_VERSION).for_each(check_random_chain);
+}
+
+fn check_random_chain(chain_version: u64) {
+    let mut builder = create_uneven_builder_at_version(2500, chain_version);
     assert_eq!(builder.get_state().compute_root(), compute_plain_root(builder.get_state()));
     let mut random = Xoshiro256PlusPlus::seed_from_u64(7);
-    let mut has_leaked = false;
+    let (mut has_leaked, leak_participation) = (false, if chain_version == 1 { 0.5 } else { 0.6 });
     for step in 0..220 {
         let state = builder.get_state().clone();
         let gap = if step == 200 { SLOTS_PER_PERIOD } else { random.random_range(1..6) };
         let mut options = BlockOptions {
             slot: Some(state.get_slot() + gap),
-            participation: if (50..150).contains(&step) { 0.5 } else { 0.97 },
+            participation: if (50..150).contains(&step) { leak_participation } else { 0.97 },
             late_fraction: 0.1,
             ..BlockOptions::default()
         };

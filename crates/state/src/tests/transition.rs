@@ -126,7 +126,7 @@ fn bid_extends_either_branch_of_its_parent() {
 
 #[test]
 fn slashed_validators_lose_weight_and_exit_at_the_churn_limit() {
-    let mut builder = ChainBuilder::new(1, 256);
+    let mut builder = ChainBuilder::create_version_1(1, 256);
     let options = BlockOptions {
         proposer_slashings: vec![builder.build_proposer_slashing(9)],
         attester_slashings: vec![builder.build_attester_slashing(&[9, 10, 11, 12, 13])],
@@ -152,7 +152,7 @@ fn slashed_validators_lose_weight_and_exit_at_the_churn_limit() {
 #[test]
 fn outage_of_any_length_ejects_nobody_and_finality_resumes() {
     for outage_epoch_count in [LAST_UNDEPLETED_EPOCH, LAST_UNDEPLETED_EPOCH + 1, 6000, 30_000] {
-        let mut builder = ChainBuilder::new(1, 64);
+        let mut builder = ChainBuilder::create_version_1(1, 64);
         build_until(&mut builder, 100, &BlockOptions::default());
         build_block_at(&mut builder, outage_epoch_count * 32);
         build_until(&mut builder, (outage_epoch_count + 8) * 32, &BlockOptions::default());
@@ -169,7 +169,7 @@ const LAST_UNDEPLETED_EPOCH: u64 = 4189;
 /// The richer half of the validators reaches the ejection balance two epochs after the other.
 #[test]
 fn states_equal_those_of_release_0_3_0_until_depletion_cancels_the_pending_ejections() {
-    let builder = ChainBuilder::new(1, 64);
+    let builder = ChainBuilder::create_version_1(1, 64);
     let mut state = advance_state(&builder, 1);
     (0..32).for_each(|index| state.columns.balances.set(index, 32_020_000_000));
     let mut previous_state = state.clone();
@@ -190,7 +190,7 @@ fn states_equal_those_of_release_0_3_0_until_depletion_cancels_the_pending_eject
 
 #[test]
 fn leak_ejects_while_a_validator_remains_and_never_cancels_a_slashed_exit() {
-    let builder = ChainBuilder::new(1, 8);
+    let builder = ChainBuilder::create_version_1(1, 8);
     let mut state = advance_state(&builder, 1);
     state.columns.balances.set(7, 40_000_000_000);
     let advance = |state: &mut BeaconState, epoch: u64| {
@@ -258,7 +258,9 @@ fn first_position_offsets_the_aggregation_bits() {
 #[test]
 fn sync_rewards_are_paid_at_the_end_of_the_epoch() {
     let get_total_balance = |sync_participation, slot| {
-        let mut builder = ChainBuilder::new(1, 64);
+        // Without an owner, no reward is withdrawn.
+        let genesis = GenesisOptions { account_count: 0, ..Default::default() };
+        let mut builder = ChainBuilder::with_options(&genesis);
         let options = BlockOptions { participation: 0.0, sync_participation, ..Default::default() };
         build_until(&mut builder, slot, &options);
         builder.get_state().columns.balances.iter().sum::<u64>()
@@ -273,9 +275,18 @@ fn sync_rewards_are_paid_at_the_end_of_the_epoch() {
 
 #[test]
 fn child_state_shares_all_but_a_few_chunks() {
-    let mut builder = create_uneven_builder(50_000);
-    let blocks = builder.build_blocks(3).unwrap();
-    let state = &blocks[2].state;
-    assert!((150_000..250_000).contains(&state.estimate_unshared_bytes(None)));
-    assert!(state.estimate_unshared_bytes(Some(&blocks[1].state)) < 20_000);
+    // The ledger adds a stake of two bytes for each validator.
+    for (chain_version, expected_bytes) in
+        [(1, 150_000..250_000), (LATEST_CHAIN_VERSION, 300_000..400_000)]
+    {
+        let mut builder = create_uneven_builder_at_version(50_000, chain_version);
+        let blocks = builder.build_blocks(3).unwrap();
+        let state = &blocks[2].state;
+        let byte_counts =
+            [None, Some(&*blocks[1].state)].map(|it| state.estimate_unshared_bytes(it));
+        assert!(
+            expected_bytes.contains(&byte_counts[0]) && byte_counts[1] < 20_000,
+            "{byte_counts:?}"
+        );
+    }
 }

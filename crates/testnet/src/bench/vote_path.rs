@@ -78,8 +78,12 @@ fn deliver_gossip(
 }
 
 pub fn measure_vote_path(validator_count: usize, seed: u64) -> Result<VotePathFigures> {
-    let options =
-        GenesisOptions { seed, validator_count, has_uneven_balances: true, ..Default::default() };
+    let options = GenesisOptions {
+        seed,
+        validator_count,
+        has_uneven_balances: true,
+        ..GenesisOptions::create_version_1()
+    };
     let genesis = ChainBuilder::with_options(&options);
     let config = genesis.get_config();
     let mut branches = [genesis.clone(), genesis.clone()];

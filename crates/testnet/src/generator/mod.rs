@@ -90,7 +90,7 @@ impl GeneratorOptions {
             builder_count: BUILDER_COUNT,
             signature_scheme: self.signature_scheme,
             has_uneven_balances: true,
-            ..GenesisOptions::default()
+            ..GenesisOptions::create_version_1()
         }
     }
 

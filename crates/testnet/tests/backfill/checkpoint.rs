@@ -9,8 +9,8 @@ use cassowary_protocol::history::{CheckpointError, HistoryStores, JobContext};
 use cassowary_protocol::start::MissingAnchor;
 use cassowary_state::{Anchor, BlockOptions, ChainBuilder};
 use cassowary_storage::{
-    Disk, HistoryOptions, HistoryStore, MAX_REPLAY_EPOCHS, MIN_SERVED_CHECKPOINT_EPOCHS,
-    MemoryDisk, SnapshotStore,
+    Disk, HistoryOptions, HistoryStore, MAX_REPLAY_EPOCHS, MemoryDisk, SnapshotStore,
+    get_served_epoch_count,
 };
 use cassowary_testnet::hostile::history::Behaviour;
 use cassowary_types::p2p::{PeerId, Refusal, Service};
@@ -66,7 +66,7 @@ fn oldest_served_checkpoint_is_rebuilt_and_an_older_one_names_the_cause() {
     let holder = network.add_holder();
     // The chain has finalized epochs without blocks since then.
     let mut anchor = get_anchor(LAST_EPOCH).clone();
-    anchor.checkpoint.epoch = MIN_SERVED_CHECKPOINT_EPOCHS + MAX_REPLAY_EPOCHS;
+    anchor.checkpoint.epoch = get_served_epoch_count(&anchor) + MAX_REPLAY_EPOCHS;
     network.get_node(holder).service.set_finalized(anchor);
     let joiner = start_download(&mut network, get_anchor(MAX_REPLAY_EPOCHS).checkpoint, false);
     assert_anchor_is_real(&wait_for_result(&mut network, joiner).unwrap());

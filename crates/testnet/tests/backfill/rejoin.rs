@@ -153,6 +153,8 @@ fn rejoined_node_advertises_complete_history_only_once_its_gap_is_closed() {
     assert!(
         network.advertisements[&node] == AdvertisedHistory::Partial && !has_all_blocks(&network)
     );
+    // Peers keep only the newest best update of a period, so the node first catches up.
+    network.get_node(node).finalize(LAST_EPOCH);
     network.add_holder();
     network.run_until(|network| network.nodes[&node].service.get_progress().are_blocks_complete);
     assert!(

@@ -23,7 +23,7 @@ struct UpgradedChain {
 
 /// Every eighth slot has a block, except the first of the first upgrade. Each block of version 2 has a transfer.
 static CHAIN: LazyLock<UpgradedChain> = LazyLock::new(|| {
-    let options = GenesisOptions::default();
+    let options = GenesisOptions::create_version_1();
     let first = Upgrade {
         version: 2,
         allocations: options.derive_ledger().allocations,

@@ -128,7 +128,7 @@ async fn start_network_of_version(ledger_version: u64, age_seconds: u64) -> Test
         seed: SEED,
         genesis_time: read_system_time().as_secs() - age_seconds,
         slot_duration_ms: SLOT_MS,
-        parameters: Some(Default::default()),
+        parameters: (ledger_version > 1).then(Default::default),
         ledger_version,
         ..GenesisOptions::default()
     }))
@@ -183,7 +183,7 @@ async fn paid_bid_is_refused_if_its_requests_are_those_of_a_release_that_cannot_
 {
     // A builder of 0.5.3 sends the first request. One of 0.6.0 has also asked for its terms.
     for (mut network, expected_refusals) in [
-        (TestNetwork::start(SLOT_MS).await, [false, false]),
+        (start_network_of_version(1, 1).await, [false, false]),
         (start_network_of_version(2, 1).await, [true, false]),
         (start_network_of_version(3, 1).await, [true, true]),
     ] {

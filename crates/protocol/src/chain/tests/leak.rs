@@ -86,8 +86,11 @@ fn half_of_the_stake_justifies_under_version_1_only_after_an_upgrade_also_on_sta
 {
     let parameters = [("majority_percent".into(), 30)].into();
     let schedule = Schedule::new(vec![Upgrade { parameters, ..Upgrade::new(256) }]).unwrap();
-    let options =
-        GenesisOptions { validator_count: VALIDATOR_COUNT, schedule, ..Default::default() };
+    let options = GenesisOptions {
+        validator_count: VALIDATOR_COUNT,
+        schedule,
+        ..GenesisOptions::create_version_1()
+    };
     let mut builder = ChainBuilder::with_options(&options);
     let mut node = Harness::new(&builder);
     let attester_slashings = vec![builder.build_attester_slashing(&Vec::from_iter(0..64))];
@@ -124,7 +127,7 @@ fn half_of_the_stake_justifies_under_version_1_only_after_an_upgrade_also_on_sta
 /// Its blocks have two thirds of the remaining weight before they have half of the finalized one.
 #[test]
 fn recovery_of_a_majority_under_version_1_is_imported_however_its_votes_are_included() {
-    let mut builder = create_builder();
+    let mut builder = ChainBuilder::create_version_1(7, VALIDATOR_COUNT);
     let mut node = Harness::new(&builder);
     let attester_slashings = vec![builder.build_attester_slashing(&Vec::from_iter(0..56))];
     let mut blocks =

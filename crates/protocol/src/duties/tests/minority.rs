@@ -4,9 +4,16 @@ use cassowary_types::get_start_slot;
 
 use super::*;
 
+fn create_version_1_cluster(validator_count: usize) -> Cluster {
+    Cluster::with_options(
+        1,
+        GenesisOptions { validator_count, ..GenesisOptions::create_version_1() },
+    )
+}
+
 /// Returns the highest source that the others sign under version 1, while `slashed_count` of 128 validators are ejected.
 fn find_highest_source(slashed_count: usize) -> Epoch {
-    let mut cluster = Cluster::new(1, 128);
+    let mut cluster = create_version_1_cluster(128);
     let builder = cluster.builder.clone();
     cluster.nodes = vec![cluster::Node::new(&builder, slashed_count..128, cluster.time)];
     let slashing = builder.build_attester_slashing(&Vec::from_iter(0..slashed_count as u32));
@@ -40,7 +47,7 @@ fn last_epoch_of_a_period_is_not_justified_by_blocks_that_an_upgrade_can_drop() 
 /// Of 20 validators 8 are ejected, and 2 are offline meanwhile. An epoch transition leaves the other 10 with two thirds.
 #[test]
 fn chain_of_version_1_continues_if_ejections_would_make_a_minority_justify() {
-    let mut cluster = Cluster::new(1, 20);
+    let mut cluster = create_version_1_cluster(20);
     let builder = cluster.builder.clone();
     let slashing = builder.build_attester_slashing(&Vec::from_iter(0..8)).as_ssz_bytes();
     cluster.nodes = vec![cluster::Node::new(&builder, 8..18, cluster.time)];

@@ -2,7 +2,7 @@
 
 use cassowary_state::{BlockOptions, ChainBuilder};
 use cassowary_types::p2p::Topic;
-use cassowary_types::{BeaconBlockBody, Encode, Timestamp, get_subnet};
+use cassowary_types::{BeaconBlockBody, Encode, Timestamp};
 
 use super::cluster::Node;
 use crate::votes::tests::sign_vote;
@@ -20,6 +20,7 @@ fn late_votes_cost_at_most_three_aggregates_per_subnet() {
     node.handle_message(Topic::Block, &built.block.as_ssz_bytes(), config.get_slot_start(1));
     let data = built.state.build_attestation_data(1, false).unwrap();
     let committee = built.state.get_committee(1).unwrap();
+    let subnets = node.chain.get_subnets(&built.state.get_shuffling(0).unwrap());
     let get_arrival_twelfths = |position: usize| match position * 37 % 100 {
         0..2 => None,
         2..7 => Some(4 + (position * 7 / 100 % 12) as u32),
@@ -31,7 +32,7 @@ fn late_votes_cost_at_most_three_aggregates_per_subnet() {
         for position in
             (0..committee.len()).filter(|it| get_arrival_twelfths(*it) == Some(twelfths))
         {
-            let topic = Topic::SubnetVote(get_subnet(committee[position], VALIDATOR_COUNT));
+            let topic = Topic::SubnetVote(subnets.get_subnet(committee[position]));
             let vote = sign_vote(&builder, &built.state, data, [position]);
             node.handle_message(topic, &vote.as_ssz_bytes(), now);
         }

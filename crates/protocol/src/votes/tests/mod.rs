@@ -172,7 +172,12 @@ fn no_message_with_a_changed_byte_or_length_is_accepted() {
         (Topic::PtcVote, builder.build_payload_attestation(true, 3..9).as_ssz_bytes()),
         (Topic::Bid, fixture.build_bid(5).as_ssz_bytes()),
         (Topic::ProposerSlashing, builder.build_proposer_slashing(9).as_ssz_bytes()),
-        (Topic::AttesterSlashing, builder.build_attester_slashing(&[4, 5]).as_ssz_bytes()),
+        (
+            Topic::AttesterSlashing,
+            builder
+                .build_attester_slashing(&[4, 5])
+                .encode_message(builder.get_state().get_rules()),
+        ),
         (Topic::SyncVote, sign_sync_vote(&builder, 3, 0..5).as_ssz_bytes()),
     ] {
         // A sync signature covers only the block root, and not the slot in the first 8 bytes.
@@ -306,7 +311,7 @@ fn two_sides_of_a_conflict_are_forwarded_and_eight_votes_are_held() {
     let messages = fixture.pools.take_due_messages(&mut fixture.chain, fixture.now).unwrap();
     let [(Topic::AttesterSlashing, bytes)] = &messages[..] else { panic!("{messages:?}") };
     assert_eq!(Fixture::new(256, 0).submit_bytes(Topic::AttesterSlashing, bytes), Accept);
-    assert_eq!(fixture.pack_body().attester_slashings[0].as_ssz_bytes(), *bytes);
+    assert_eq!(fixture.pack_body().attester_slashings[0], Slashing::decode_message(bytes).unwrap());
 }
 
 #[test]

@@ -43,7 +43,11 @@ fn sign_presence(
 
 #[test]
 fn presence_with_any_changed_bit_or_signers_outside_its_subnet_is_not_accepted() {
-    let builder = ChainBuilder::new(1, 8192);
+    check_changed_presence(ChainBuilder::new(1, 8192));
+    check_changed_presence(ChainBuilder::create_version_1(1, 8192));
+}
+
+fn check_changed_presence(builder: ChainBuilder) {
     let (mut chain, mut pools) = (open_chain(&builder), create_open_pools());
     let [valid, spanning, unknown] =
         [10..60, 4000..4200, 8190..8194].map(|range| encode_presence(&builder, &chain, range));
@@ -55,12 +59,17 @@ fn presence_with_any_changed_bit_or_signers_outside_its_subnet_is_not_accepted()
         bytes[bit / 8] ^= 1 << (bit % 8);
         assert_ne!(submit(Topic::Aggregate, &bytes), Accept, "bit {bit}");
     }
-    for (topic, bytes) in [
-        (Topic::SubnetVote(1), &valid),
-        (Topic::Aggregate, &spanning),
-        (Topic::Aggregate, &unknown),
-    ] {
-        assert!(matches!(submit(topic, bytes), Reject(_)));
+    if builder.get_state().get_rules().has_ledger() {
+        // The sender's head can have other subnets and a longer registry.
+        assert_eq!(submit(Topic::Aggregate, &unknown), Ignore);
+    } else {
+        for (topic, bytes) in [
+            (Topic::SubnetVote(1), &valid),
+            (Topic::Aggregate, &spanning),
+            (Topic::Aggregate, &unknown),
+        ] {
+            assert!(matches!(submit(topic, bytes), Reject(_)));
+        }
     }
     assert_eq!([(); 2].map(|()| submit(Topic::SubnetVote(0), &valid)), [Accept, Ignore]);
 }

@@ -72,7 +72,7 @@ fn state_decodes_with_any_registry_that_has_its_omitted_keys() {
     let anchor = Anchor::decode(&child.to_anchor().encode_without_keys(), Some(older)).unwrap();
     anchor.verify(anchor.checkpoint, builder.get_config()).unwrap();
 
-    let version_1 = ChainBuilder::new(1, 300).get_state().clone();
+    let version_1 = ChainBuilder::create_version_1(1, 300).get_state().clone();
     let decoded = BeaconState::decode(&version_1.encode_without_keys(), Some(newer)).unwrap();
     assert_eq!(decoded.compute_root(), version_1.compute_root());
 }

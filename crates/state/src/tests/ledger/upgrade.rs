@@ -6,7 +6,7 @@ use super::*;
 
 /// Returns a chain of version 1 whose upgrades are at epochs 256 and 512.
 fn create_upgrading_builder() -> ChainBuilder {
-    let options = GenesisOptions::default();
+    let options = GenesisOptions::create_version_1();
     let create_upgrade = |upgrade, name: &str, value| Upgrade {
         parameters: [(name.into(), value)].into(),
         ..upgrade
@@ -32,7 +32,7 @@ fn build_until_slot(slot: Slot) -> ChainBuilder {
 
 #[test]
 fn schedule_changes_no_root_before_its_first_upgrade() {
-    let roots = [create_upgrading_builder(), ChainBuilder::new(1, 64)]
+    let roots = [create_upgrading_builder(), ChainBuilder::create_version_1(1, 64)]
         .map(|mut it| build_block_at(&mut it, SLOTS_PER_PERIOD - 1, BlockOptions::default()).root);
     assert_eq!(roots[0], roots[1]);
 }

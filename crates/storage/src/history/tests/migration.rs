@@ -19,7 +19,7 @@ const PAYLOAD_COUNT: usize = 59;
 
 static OLD_CHAIN: LazyLock<TestChain> = LazyLock::new(|| {
     let slots = (8..=700).chain(8000..=8500).chain(16_300..=16_400);
-    TestChain::build(slots.filter(|slot| slot % 32 == 0 || slot % 23 == 0), Root::ZERO)
+    TestChain::build_version_1(slots.filter(|slot| slot % 32 == 0 || slot % 23 == 0))
 });
 
 fn unpack_fixture() -> Arc<MemoryDisk> {
@@ -112,7 +112,7 @@ fn directory_without_the_copies_that_release_0_5_0_added_loses_nothing() {
 fn manifest_holes_of_release_0_4_0_are_no_damage() {
     const PERIOD_BYTES: u64 = 24 * 1024;
     let slots = (8..=100).chain(24_500..=24_700).chain(32_700..=33_400);
-    let chain = TestChain::build(slots.filter(|slot| slot % 32 == 0 || slot % 23 == 0), Root::ZERO);
+    let chain = TestChain::build_version_1(slots.filter(|slot| slot % 32 == 0 || slot % 23 == 0));
     let create_disk = |offset, bytes: &[u8]| {
         let disk = unpack_archive(include_bytes!("fixtures/history-0.4.0.tar.zst"));
         disk.open_file("manifest").unwrap().write_at(offset, bytes).unwrap();

@@ -50,7 +50,19 @@ struct TestChain {
 
 impl TestChain {
     fn build(slots: impl Iterator<Item = Slot>, graffiti: Root) -> Self {
-        let mut builder = ChainBuilder::new(7, 512);
+        Self::build_on(ChainBuilder::new(7, 512), slots, graffiti)
+    }
+
+    /// Builds the chain of the fixtures that earlier releases wrote.
+    fn build_version_1(slots: impl Iterator<Item = Slot>) -> Self {
+        Self::build_on(ChainBuilder::create_version_1(7, 512), slots, Root::ZERO)
+    }
+
+    fn build_on(
+        mut builder: ChainBuilder,
+        slots: impl Iterator<Item = Slot>,
+        graffiti: Root,
+    ) -> Self {
         let mut blocks = Vec::new();
         for slot in slots {
             let mut options = BlockOptions {
