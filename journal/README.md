@@ -674,3 +674,6 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
 - [K114](bugs/K114-balance-beyond-the-trust-period.md): `wallet balance` answered from an expired root (fixed)
 - [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes
+- [F1080](bugs/F1080-tests-ran-chain-version-1.md): Most tests ran chain version 1, which `genesis` does not create (fixed)
+- [F1081](bugs/F1081-ledger-arithmetic-wraps.md): A release build let the ledger's arithmetic wrap (fixed)
+- [K137](bugs/K137-changed-limits-of-tests.md): Tests that were weakened, or changed without a review (fixed)
