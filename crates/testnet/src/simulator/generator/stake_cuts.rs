@@ -45,7 +45,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
 mod tests {
     use crate::simulator::{Family, run_seed};
 
-    /// Both sides finalize in the first run without `check_justification`, and in the second with only the older weights.
+    /// Both sides finalize in the first run without `find_target_refusal`, and in the second with only the older weights.
     /// In the last, the heal prunes a block while its PTC vote waits for the signing record.
     #[test]
     fn one_side_finalizes_at_most_while_large_stakes_join_or_leave() {
