@@ -97,7 +97,8 @@ The brief rejects all forged data, so [K111](bugs/K111-covered-blocks-skip-signa
 | **One sum for two epochs** | Chosen. Each validator's key joins one of 1,024 sums, by its committees in this epoch and the next. Those give all 64 committee keys, and a vote subtracts its absent members |
 | The same for three epochs | A sum then has 30 of a million keys, too few to share an inversion, and the third shuffling is not known yet |
 
-The shared sums halve the additions for punctual votes, by count. Their gain was not measured alone. Committees below 4,096 members do not use them.
+The shared sums halve the additions for punctual votes, and I expected twice their gain. With a million validators, three alternating runs took 45.7 to 48.7 CPU seconds with them, and 51.5 to 52.1 without.
+Late votes are summed twice more, and the keys of one sum are further apart in memory; neither was measured. Committees below 4,096 members do not use them.
 
 `bench sync --signatures bls --history-block-slots all --payload-retention 32`, development builds, three alternating runs each. The node and its two holders shared three reserved cores of a busy host.
 

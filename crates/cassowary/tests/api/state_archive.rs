@@ -145,6 +145,7 @@ async fn archive_reads_no_state_while_its_next_blocks_are_missing() {
     let mut joiner = TestNode::start(builder.get_config(), anchor, true).await;
     let disk = Arc::<MemoryDisk>::default();
     let archive = joiner.open_state_archive(disk.clone()).await;
+    (0..2).for_each(|index| joiner.backfill_records(&holder.node, index));
     holder.extend_archive(&archive);
     let call_count = disk.get_call_count();
     holder.extend_archive(&archive);
