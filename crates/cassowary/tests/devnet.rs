@@ -210,8 +210,16 @@ fn degenerate_sizes_run_without_a_violation() {
         ("--history-slots 40 --nodes 2 --joiners 1 --signatures bls --slot-ms 1000", 4),
     ] {
         let arguments = format!("--validators 64 --slots {slot_count} {arguments}");
-        workspace.wait_for_success(workspace.start_devnet(&arguments));
+        let status = workspace.start_devnet(&arguments).0.wait().unwrap();
         workspace.assert_counts(&[("slots_recorded", slot_count)]);
+        // These runs end before the deadlines of their nodes, which may or may not have been met by then.
+        let report = workspace.read_json("devnet/report.json").unwrap();
+        let waivers = report["waivers"].as_array().unwrap();
+        assert!(
+            waivers.iter().all(|it| it.to_string().contains("before its deadline")),
+            "{waivers:?}"
+        );
+        assert_eq!(status.code(), Some(if waivers.is_empty() { 0 } else { 3 }));
     }
 }
 

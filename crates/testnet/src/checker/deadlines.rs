@@ -107,6 +107,11 @@ impl<'a> TransferRates<'a> {
     }
 }
 
+/// Returns whether a fault of `process` lasts for the rest of the run, so that it has no deadline.
+pub(super) fn is_disturbed_at_end(plan: &Plan, process: &ProcessPlan) -> bool {
+    plan.iter_disturbances(process).any(|fault| fault.slots.end >= plan.scenario.slots as f64)
+}
+
 /// Returns the mean size of a slot's payload on the wire.
 fn compute_live_payload_bytes(plan: &Plan) -> f64 {
     if !plan.scenario.classes.iter().any(|class| class.role == Role::Builder && class.count > 0) {

@@ -72,12 +72,12 @@ pub(super) fn check_finality(analysis: &Analysis, report: &mut Report) {
     let expected_epoch = end_epoch.saturating_sub(scenario.checks.finality_lag_epochs);
     // The generated history itself can end in a stretch without finality.
     let is_due = expected_epoch >= start_epoch && end_epoch >= scenario.checks.finality_lag_epochs;
-    for process in analysis.iter_settled_nodes(Milestone::FirstHead).filter(|_| is_due) {
+    for process in analysis.iter_final_nodes().filter(|_| is_due) {
         let epoch = highest.get(&process.index).map(|(checkpoint, _)| checkpoint.epoch);
-        analysis.require_if_undisturbed(
+        analysis.require_by_deadline(
             report,
+            (process, Milestone::FirstHead),
             epoch >= Some(expected_epoch),
-            Promise::Progress,
             || {
                 format!(
                     "{} finalized epoch {epoch:?}, expected {expected_epoch} or later",

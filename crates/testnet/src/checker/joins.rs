@@ -72,8 +72,10 @@ fn check_bans(analysis: &Analysis, report: &mut Report) {
             *outcome = (behaviour, true, outcome.2 || banned_peers.contains(peer_id));
         }
     }
-    let has_backfilling_joiner =
-        analysis.iter_settled_nodes(Milestone::CompleteHistory).any(|node| {
+    let has_backfilling_joiner = analysis
+        .iter_final_nodes()
+        .filter(|node| analysis.is_due(node, Milestone::CompleteHistory))
+        .any(|node| {
             let slot_count =
                 plan.get_class(node).get_history_limit().min(plan.scenario.history_slots);
             node.role == Role::Joiner && slot_count >= MIN_ATTACKED_HISTORY_SLOTS
@@ -120,15 +122,18 @@ pub(super) fn check_joins(analysis: &Analysis, report: &mut Report) {
             _ => {}
         }
     }
-    for process in analysis
-        .iter_settled_nodes(Milestone::CompleteHistory)
-        .filter(|process| run.plan.get_class(process).has_history)
+    for process in
+        analysis.iter_final_nodes().filter(|process| run.plan.get_class(process).has_history)
     {
-        report.add_count("joiners_due", (process.role == Role::Joiner).into());
+        let is_due = analysis.is_due(process, Milestone::CompleteHistory);
+        report.add_count("joiners_due", (process.role == Role::Joiner && is_due).into());
         let is_complete = is_complete.get(&process.index) == Some(&true);
-        analysis.require_if_undisturbed(report, is_complete, Promise::Progress, || {
-            format!("{} did not complete its backfill", process.name)
-        });
+        analysis.require_by_deadline(
+            report,
+            (process, Milestone::CompleteHistory),
+            is_complete,
+            || format!("{} did not complete its backfill", process.name),
+        );
     }
 
     let mut figures: BTreeMap<&str, Vec<f64>> = BTreeMap::new();

@@ -42,7 +42,7 @@ use record::{Observation, Record, StatusSample};
 pub use report::{Distribution, Outcome, PayloadGroup, Promise, Report, Violation};
 
 use self::block_tree::BlockTree;
-use self::deadlines::{Milestone, TransferRates};
+use self::deadlines::{Milestone, TransferRates, is_disturbed_at_end};
 pub(crate) use self::hosts::find_missed_slots;
 use self::hosts::{RecordingEnd, find_recording_ends};
 use self::timeline::Timeline;
@@ -149,15 +149,36 @@ impl<'a> Analysis<'a> {
         report.waive(promise, || format!("{}, but {cause}", describe()));
     }
 
-    /// Yields the honest nodes that must have reached `milestone`: those that were recorded
-    /// until the end, and that no scheduled fault has disturbed for long enough before it.
-    fn iter_settled_nodes(&self, milestone: Milestone) -> impl Iterator<Item = &'a ProcessPlan> {
+    /// Yields the honest nodes that were recorded until the end, and whose scheduled faults have ended.
+    fn iter_final_nodes(&self) -> impl Iterator<Item = &'a ProcessPlan> {
         let plan = self.run.plan;
         plan.processes.iter().filter(move |process| {
             self.ends[process.host_index].count_slots(self.run) == plan.scenario.slots
                 && process.is_honest_node()
-                && self.rates.compute_last_deadline(process, milestone) <= self.slot_count as f64
+                && !is_disturbed_at_end(plan, process)
         })
+    }
+
+    fn is_due(&self, process: &ProcessPlan, milestone: Milestone) -> bool {
+        self.rates.compute_last_deadline(process, milestone) <= self.slot_count as f64
+    }
+
+    /// Like `require_if_undisturbed`, for what `process` must achieve by the deadline of `milestone`. If the run ends
+    /// before that, a check that does not hold yet is waived.
+    fn require_by_deadline(
+        &self,
+        report: &mut Report,
+        (process, milestone): (&ProcessPlan, Milestone),
+        holds: bool,
+        describe: impl Fn() -> String,
+    ) {
+        if holds || self.is_due(process, milestone) {
+            return self.require_if_undisturbed(report, holds, Promise::Progress, describe);
+        }
+        let slot = self.rates.compute_last_deadline(process, milestone);
+        report.waive(Promise::Progress, || {
+            format!("{}, but the run ended before its deadline in slot {slot:.1}", describe())
+        });
     }
 }
 

@@ -135,10 +135,13 @@ pub(super) fn check_restarts(analysis: &Analysis, report: &mut Report) {
             });
         }
     }
-    for process in analysis.iter_settled_nodes(Milestone::FirstHead) {
+    for process in analysis.iter_final_nodes() {
         let head = timeline.processes[process.index].get_head(analysis.get_end_time_us());
-        analysis.require_if_undisturbed(report, head.is_some(), Promise::Progress, || {
-            format!("{} reported no head at the end of the run", process.name)
-        });
+        analysis.require_by_deadline(
+            report,
+            (process, Milestone::FirstHead),
+            head.is_some(),
+            || format!("{} reported no head at the end of the run", process.name),
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! A joiner's deadlines follow its bytes and the rates of the links.
 
 use super::*;
-use crate::checker::deadlines::{Milestone, TransferRates};
+use crate::checker::deadlines::{Milestone, TransferRates, is_disturbed_at_end};
 use crate::devnet::scenario::{Role, Scenario};
 
 /// 100 Mbit/s are 12.5 MB in each slot of the fixture.
@@ -56,7 +56,7 @@ fn backfill_is_due_only_if_the_link_can_carry_it_and_the_head_is_due_anyway() {
     };
     create_stalled_run(2000).assert_violates(Promise::Progress, "did not complete its backfill");
     let mut fixture = create_stalled_run(3000);
-    fixture.assert_passes();
+    fixture.assert_waives("did not complete its backfill, but the run ended before its deadline");
     fixture.add(JOINER, 63.9, Observation::Unreachable);
     fixture.assert_violates(Promise::Progress, "joiner-0 reported no head at the end");
 }
@@ -70,4 +70,39 @@ fn every_joiner_of_the_production_run_is_due_before_its_end() {
     let joiners = plan.processes.iter().filter(|process| process.role == Role::Joiner);
     let deadlines = joiners.map(|it| rates.compute_last_deadline(it, Milestone::CompleteHistory));
     assert_eq!(deadlines.filter(|slot| *slot <= plan.scenario.slots as f64).count(), 500);
+}
+
+#[test]
+fn every_deadline_of_a_shipped_scenario_is_before_its_end() {
+    let mut paths = vec![std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")];
+    let mut short_scenarios = Vec::new();
+    while let Some(path) = paths.pop() {
+        // These run on rented hosts. They end as incomplete unless every node is ahead of its deadline.
+        if path.ends_with("hosts") {
+            continue;
+        }
+        if path.is_dir() {
+            paths.extend(std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+            continue;
+        }
+        let hosts = Vec::from_iter((0..250).map(|index| format!("host-{index}")));
+        let plan = Plan::new(Scenario::load(&path).unwrap(), hosts, 9000).unwrap();
+        let rates = TransferRates::beside_live_payloads(&plan);
+        let nodes = plan
+            .processes
+            .iter()
+            .filter(|it| it.is_honest_node() && !is_disturbed_at_end(&plan, it));
+        let deadlines = nodes.map(|node| match plan.get_class(node).has_history {
+            true => rates.compute_last_deadline(node, Milestone::CompleteHistory),
+            false => rates.compute_last_deadline(node, Milestone::FirstHead),
+        });
+        let (deadline, slots) = (deadlines.fold(0.0, f64::max), plan.scenario.slots);
+        if deadline > slots as f64 {
+            short_scenarios.push(format!(
+                "{} has {slots} slots, and a deadline in {deadline:.1}",
+                path.display()
+            ));
+        }
+    }
+    assert!(short_scenarios.is_empty(), "{short_scenarios:#?}");
 }
