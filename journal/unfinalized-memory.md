@@ -229,6 +229,8 @@ The most blocks in memory, with a block and a fork in each slot, folding when a 
 
 Those runs moved the horizon in steps of one epoch, and the final code in steps of eight. The property tests passed 4,000 seeds. They found one mistake: a block whose only sibling was in another cluster lost its rank.
 
+The first version read the clusters around the chain's oldest unfolded block from disk in every fold, which two tests of `disk_jobs` found. They now stay in memory between folds.
+
 The peak grows with the number of levels, which is logarithmic. A record can also grow with the square root of the blocks, if a path has a long fork at each of its blocks. That is by reasoning, and was not measured.
 
 ## The peak of `floods/without-finality`

@@ -16,7 +16,7 @@ use crate::fold_clusters::{
 };
 use crate::fold_selection::{Candidate, select_kept_blocks};
 use crate::limits::MAX_UNFOLDED_PARENTS;
-use crate::{Block, ForkChoice};
+use crate::{Block, ForkChoice, SpillStore};
 
 /// Each block and whether its payload is stored. Parents precede their children.
 type Blocks = IndexMap<Root, (Block, bool)>;
@@ -89,6 +89,10 @@ pub(crate) fn decode_blocks(records: Vec<BlockRecord>) -> Vec<(Block, bool)> {
     records.into_iter().map(decode_block).collect()
 }
 
+fn decode_fold<T: Decode>(bytes: Vec<u8>) -> T {
+    T::from_ssz_bytes(&bytes).expect("the spill store returns the written bytes")
+}
+
 #[derive(Default)]
 pub(crate) struct Folds {
     /// Zero while nothing is folded.
@@ -98,6 +102,8 @@ pub(crate) struct Folds {
     pub block_count: usize,
     /// The number of the next cluster.
     pub cluster_count: u64,
+    /// The stored data that the next fold needs, so that it reads no disk unless old blocks have new children.
+    cached_folds: HashMap<FoldKey, Vec<u8>>,
     named_roots: BTreeSet<Root>,
     /// The highest checkpoint before the horizon that a live block finalizes.
     pub restart_checkpoint: Checkpoint,
@@ -108,6 +114,23 @@ impl Folds {
         if self.horizon_slot > 0 {
             self.named_roots.insert(root);
         }
+    }
+
+    fn read_fold(&self, store: &dyn SpillStore, key: FoldKey) -> Option<Vec<u8>> {
+        self.cached_folds.get(&key).cloned().or_else(|| store.get_fold(key))
+    }
+
+    fn write_fold(&mut self, store: &dyn SpillStore, key: FoldKey, bytes: Option<Vec<u8>>) {
+        self.cached_folds.remove(&key);
+        store.set_fold(key, bytes);
+    }
+
+    /// Returns `key` and the keys of the clusters around it, the outermost last.
+    fn list_enclosing_keys(&self, store: &dyn SpillStore, key: FoldKey) -> Vec<FoldKey> {
+        Vec::from_iter(std::iter::successors(Some(key), |key| {
+            let is_enclosed = !self.clusters.contains_key(key);
+            is_enclosed.then(|| self.read_fold(store, *key))?.map(decode_fold).map(get_cluster_key)
+        }))
     }
 
     /// Takes `self.clusters`, and adds one for each further block before the horizon, except for `deferred_roots`
@@ -199,6 +222,28 @@ impl ForkChoice {
             }
         }
         self.replace_live_blocks(blocks);
+        self.cache_next_folds();
+    }
+
+    /// Keeps the clusters in memory that the next fold unfolds for the newest old parents of later blocks.
+    pub(crate) fn cache_next_folds(&mut self) {
+        let horizon_slot = self.folds.horizon_slot;
+        if horizon_slot == 0 {
+            return;
+        }
+        let parents =
+            self.tree.iter_from_slot(horizon_slot).filter_map(|it| self.tree.get_parent(it));
+        let parents =
+            parents.map(|index| (self.tree.get(index).get_slot(), self.tree.get_root(index)));
+        let parents = BTreeSet::from_iter(parents.filter(|key| key.0 < horizon_slot));
+        let (store, folds, mut keys) = (self.spill.get_store(), &self.folds, BTreeSet::new());
+        for parent in parents.into_iter().rev().take(MAX_UNFOLDED_PARENTS) {
+            for pair in folds.list_enclosing_keys(store, parent).windows(2) {
+                keys.extend([pair[0], get_record_key(pair[1])]);
+            }
+        }
+        let entries = keys.into_iter().filter_map(|key| Some((key, folds.read_fold(store, key)?)));
+        self.folds.cached_folds = entries.collect();
     }
 
     /// Brings back the folded blocks that the messages since the last call can depend on, and applies
@@ -343,34 +388,32 @@ impl ForkChoice {
         let key = get_cluster_key(number);
         self.folds.cluster_count += 1;
         for member in &record.members {
-            store.set_fold(member.key, Some(number.as_ssz_bytes()));
+            self.folds.write_fold(store, member.key, Some(number.as_ssz_bytes()));
             self.folds.clusters.remove(&member.key);
         }
-        store.set_fold(get_record_key(key), Some(record.as_ssz_bytes()));
+        self.folds.write_fold(store, get_record_key(key), Some(record.as_ssz_bytes()));
         self.folds.clusters.insert(key, Cluster { key, level, first_roots });
     }
 
     /// Replaces the clusters around the blocks of `keys` with their members. Returns the blocks of their
     /// records, those of the outer clusters first.
     fn unfold_clusters(&mut self, keys: impl Iterator<Item = FoldKey>) -> Vec<(Block, bool)> {
-        fn read_fold<T: Decode>(store: &dyn crate::SpillStore, key: FoldKey) -> Option<T> {
-            let bytes = store.get_fold(key)?;
-            Some(T::from_ssz_bytes(&bytes).expect("the spill store returns the written bytes"))
-        }
         let (store, folds, mut blocks) = (self.spill.get_store(), &mut self.folds, Vec::new());
-        for key in keys.filter(|key| key.0 < folds.horizon_slot) {
-            let path = Vec::from_iter(std::iter::successors(Some(key), |key| {
-                let is_enclosed = !folds.clusters.contains_key(key);
-                is_enclosed.then(|| read_fold(store, *key))?.map(get_cluster_key)
-            }));
+        let horizon_slot = folds.horizon_slot;
+        for key in keys.filter(|key| key.0 < horizon_slot) {
+            let path = folds.list_enclosing_keys(store, key);
             for &key in path[1..].iter().rev() {
                 // Both are missing only after a failed read, which the store reports.
-                let Some(record) = read_fold::<ClusterRecord>(store, get_record_key(key))
+                let Some(record) = folds
+                    .read_fold(store, get_record_key(key))
+                    .map(decode_fold::<ClusterRecord>)
                     .filter(|_| folds.clusters.remove(&key).is_some())
                 else {
                     break;
                 };
-                [key, get_record_key(key)].into_iter().for_each(|key| store.set_fold(key, None));
+                [key, get_record_key(key)]
+                    .into_iter()
+                    .for_each(|key| folds.write_fold(store, key, None));
                 folds.clusters.extend(record.members.into_iter().map(|it| (it.key, it)));
                 blocks.extend(decode_blocks(record.blocks));
             }

@@ -54,6 +54,7 @@ impl ForkChoice {
         self.folds.horizon_slot = summary.horizon_slot;
         self.folds.block_count = summary.folded_block_count as usize;
         self.folds.clusters = summary.clusters.into_iter().map(|it| (it.key, it)).collect();
+        self.cache_next_folds();
         Ok(summary.including_roots)
     }
 
