@@ -21,6 +21,7 @@ They draw on the allowance and the regeneration budget, but not on the fork budg
 | Option | Why not |
 | --- | --- |
 | Charge the fork budget, and exempt endorsed blocks | The other side's newest block has no votes yet, so any flood of forks would delay a heal. An honest branch without votes would wait even without a flood |
+| The same, now that [seats endorse](K24-branch-without-votes-waits-for-allowance.md#the-fix) such a branch | A side with under 1/16 of the seats would still wait, and after 256 forks instead of 8,192 |
 | Demote a peer whose claimed head had no weight | Identities are free, so every new peer would have to start demoted, and a heal consists of new connections |
 
 ## Old votes

@@ -23,6 +23,6 @@ With the queue full, the nodes of that test peaked at 212 and 92 of 260 MiB.
 
 **Cost.** At a full queue, fees decide the order of deposits instead of their arrival, and a waiting deposit holds back its sender's later nonces until it is replaced or expires.
 
-**Open under version 2.** Its rules cannot change, so over an eighth of the proposers can still add more than the chain registers.
+**Open under version 2.** Its rules cannot change, so over an eighth of the proposers can still add more than the chain registers. A node that refused their valid blocks would leave the chain. Only paging the queue to disk would bound it, which was not tried.
 
 **Test.** `deposit_waits_unpaid_while_the_queue_is_full_which_version_3_enforces`.

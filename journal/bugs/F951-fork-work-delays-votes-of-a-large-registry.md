@@ -12,4 +12,15 @@ That also spreads the fork budget's initial 256 blocks. The budget of a peer's h
 **Cost.** Where under 128 slots are affordable, forks and votes that need a replay arrive more slowly.
 
 **Test.** `forks_and_their_votes_take_a_quarter_of_a_short_slot_with_a_large_registry` replaces the test that was expected to fail. It counts charged slots, not late votes.
-The run with 2,030,000 validators was not repeated. With 1,000,000 and slots of 500 ms, votes were on time even before the fix.
+The run with 2,030,000 validators was not repeated.
+
+**On processes, the gain is small.** These runs had 1,000,000 validators, the stand-in scheme and the same floods, with two nodes and a builder on three cores. The build before is a release build, and the one after a dev build.
+
+| Slot, and the flooders' cores | Before | After |
+| --- | --- | --- |
+| 500 ms, the nodes' | Passed | Not run |
+| 250 ms, the nodes' | 286 and 290 of 320 votes on time | 283 and 286 |
+| 250 ms, others; three alternating runs | One failed with 302, and two passed | All passed |
+| A node's CPU ms a slot in those | 94 to 110 | 85 to 98 |
+
+So most late votes came from flooders that took the nodes' cores, as may have happened in the first run too.

@@ -75,5 +75,8 @@ A node imported 71 blocks and payloads in about 455 ms of CPU time. Batches of s
 One waste is gone. With 64 or more fetched blocks, the [lookahead](../covered-blocks.md) applied them all and verified their proposers, and only then found that a side of a partition cannot cover them. It now skips a chain whose last votes
 have an old source. In a trace of a longer heal, that job had taken 1.2 of 6 s. These runs cannot show its gain, since few of their nodes queue 64 blocks.
 
+A later trace on three cores (release 65046916, 3.5 slots) gave a node 0.5 to 1.1 s for the blocks, and then about 0.5 s for the payloads. Those came in requests of 2 to 7, because a saturated peer's rate looks low.
+Requests for at least 8 failed two tests of sync, `long_chain_arrives_once_and_at_the_rate_of_the_link` and `large_payloads_arrive_whole_from_peers_of_release_0_5_3`. They were dropped without a run on processes.
+
 **The heals of 16 to 64 slots after large activations are of this kind.** With slots of 200 ms and a partition of 384, they took 32 slots under version 2 and 30 under version 3, with 14 nodes on 4 cores. Peers reconnected in about two slots.
 Two traces show no wait: each node imported about 200 blocks, at 25 ms a block on its share of the cores.
