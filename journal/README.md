@@ -530,6 +530,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [K100](bugs/K100-devnet-excuses-of-loss.md): The devnet checker's excuses of lost history and early full heads
 - [K101](bugs/K101-devnet-excuses-of-answers.md): The devnet checker's excuses of answers
 - [K132](bugs/K132-digests-after-a-flood.md): No check compared digests after a flood of forks
+- [K133](bugs/K133-deadline-after-the-run.md): A deadline after a run's end was not checked
 - [D4 and D5](bugs/D4-D5-builder-documents.md): The documents disagreed about the builder
 - [F410](bugs/F410-fork-flood-multiplies-cpu-time.md): a flood of stale forks multiplied every node's CPU time
 - [F414](bugs/F414-listener-changes-its-port.md): A connection did not follow the listening side's new port
