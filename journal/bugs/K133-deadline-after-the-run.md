@@ -6,6 +6,8 @@
 
 21 scenarios are longer, so that each deadline is inside the run. The three in `scenarios/hosts/` are not, since they run on rented hosts: they pass only if every node is ahead of its deadline.
 
+Of the longer scenarios, only the three that the tests use have been run.
+
 **Cost.** A short `devnet` whose joiners have not finished exits with 3 instead of 0.
 
 **Tests.** `backfill_is_due_only_if_the_link_can_carry_it_and_the_head_is_due_anyway` expected such a run to pass, and now expects the waiver. `every_deadline_of_a_shipped_scenario_is_before_its_end` failed for the 27.

@@ -8,7 +8,8 @@ The project's own measurements listed it. While finality stalls, validators that
 
 **Cost.** The table has one more entry for each folded block. Summaries have version 5, so the first start on a long unfinalized chain rebuilds its summary. A fork of a random old block takes fork choice about 7 to 12 ms, since it unfolds and folds again.
 
-**Tests.** `forks_of_old_blocks_leave_memory`, which was expected to fail, and `forks_of_random_old_blocks_leave_memory`. Before the fix, forks of genesis left 13,049 blocks in memory after 12,000 slots. No run on processes lasted long enough to show it.
+**Tests.** `forks_of_old_blocks_leave_memory`, which was expected to fail, and `forks_of_random_old_blocks_leave_memory`. Before the fix, forks of genesis left 13,049 blocks in memory after 12,000 slots.
+On processes, a stall of 2,500 slots with a flood of stale forks and a restart passed the checker. A node folded and unfolded in it, but that is too short to show the growth.
 
 ## An earlier attempt
 
