@@ -85,25 +85,16 @@ fn read_promise(reader: &HistoryReader, segment: Segment) -> Option<bool> {
 impl ShareTask {
     pub fn run(self, context: &JobContext) -> Result<ShareOutcome, StorageError> {
         let reader = &context.reader;
-        let (mut released_segments, mut unpromised_segments) = (Vec::new(), Vec::new());
-        for segment in self.announced_segments {
-            match read_promise(reader, segment) {
-                Some(true) => released_segments.push(segment),
-                Some(false) => unpromised_segments.push(segment),
-                None => {}
-            }
-        }
-        let mut promised_segments = Vec::new();
-        for segment in self.unretained_segments {
-            // A node without the blocks has deleted them after a promise, or has fetched the payloads from others.
-            let has_blocks =
-                reader.has_blocks(segment * SLOTS_PER_CHUNK..(segment + 1) * SLOTS_PER_CHUNK);
-            match read_promise(reader, segment) {
-                Some(false) => unpromised_segments.push(segment),
-                None if has_blocks => {}
-                Some(true) | None => promised_segments.push(segment),
-            }
-        }
+        let mut unpromised_segments = Vec::new();
+        let [released_segments, promised_segments] =
+            [self.announced_segments, self.unretained_segments].map(|mut segments| {
+                segments.retain(|segment| {
+                    let is_promised = read_promise(reader, *segment);
+                    unpromised_segments.extend((is_promised == Some(false)).then_some(*segment));
+                    is_promised == Some(true)
+                });
+                segments
+            });
         let mut store = context.store.lock();
         let update = *context.share_update.lock();
         let space = update.map_or(Ok(None), |update| store.update_share(update))?;

@@ -48,14 +48,6 @@ impl StoredBlocks {
         })
     }
 
-    /// Returns whether `segment` has its records, and its blocks were deleted or never fetched.
-    pub fn has_only_records(&self, segment: Segment) -> bool {
-        let parts = self.coverage.get_stored_parts(segment);
-        !parts.is_empty()
-            && !parts.iter().any(Part::has_blocks)
-            && !self.coverage.has_damaged_blocks(segment)
-    }
-
     /// Returns whether the blocks of `segment` can be read, and satisfy `is_segment_promised`.
     pub fn is_promised(&self, segment: Segment) -> Result<bool, StorageError> {
         let Some(part) = self.find_whole_part(segment) else { return Ok(false) };

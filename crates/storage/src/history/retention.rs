@@ -300,10 +300,7 @@ impl RetentionOptions {
         }
         let blocks = StoredBlocks::open(disk, metadata, anchor)?;
         freed_bytes += delete_payload_files(&**disk, 0, |segment| {
-            // A node without the blocks has deleted them after a promise, or has fetched the payloads from others.
-            Ok(is_unneeded(segment)
-                && (blocks.has_only_records(segment) && !stored.block_retention.is_forced()
-                    || blocks.is_promised(segment)?))
+            Ok(is_unneeded(segment) && blocks.is_promised(segment)?)
         })?;
         for segment in (0..blocks.get_segment_count()).filter(|_| frees_blocks) {
             let is_freed = match policy.classify_blocks(segment, anchor_slot) {

@@ -84,13 +84,13 @@ impl HistoryCoverage {
                 && self.classify_payloads(get_chunk_slots(segment)) == Disposition::Surplus
     }
 
+    /// Only the blocks of `segment` show its promise, so its payloads stay without them.
     fn awaits_promise(&self, segment: Segment) -> bool {
-        let (has_blocks, blocks) = (self.has_any_block(segment), self.classify_blocks(segment));
-        // A forced retention deletes blocks without their promise, which is then unknown.
-        has_blocks && blocks == Disposition::AwaitingPromise
-            || self.has_any_payload(segment)
-                && self.classify_payloads(get_chunk_slots(segment)) == Disposition::AwaitingPromise
-                && (has_blocks || blocks != Disposition::Expired)
+        self.has_any_block(segment)
+            && (self.classify_blocks(segment) == Disposition::AwaitingPromise
+                || self.has_any_payload(segment)
+                    && self.classify_payloads(get_chunk_slots(segment))
+                        == Disposition::AwaitingPromise)
     }
 
     pub fn get_share(&self) -> Share {

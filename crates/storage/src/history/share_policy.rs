@@ -238,9 +238,16 @@ impl SharePolicy {
     /// Returns the first slot of the blocks that the node needs regardless of its share.
     pub fn get_first_recent_block_slot(&self, anchor_slot: Slot) -> Slot {
         let served_slot = self.get_first_served_slot(anchor_slot);
-        match self.block_retention {
+        let first_slot = match self.block_retention {
             Retention::Auto => served_slot,
             retention => served_slot.min(retention.get_first_kept_slot(anchor_slot)),
+        };
+        // The payloads that leave a numeric retention need their blocks, which show the promise.
+        match self.payload_retention {
+            retention @ Retention::Slots(_) if !self.block_retention.is_forced() => {
+                first_slot.min(retention.get_first_kept_slot(anchor_slot))
+            }
+            _ => first_slot,
         }
     }
 

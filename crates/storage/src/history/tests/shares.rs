@@ -495,6 +495,32 @@ fn payloads_whose_blocks_have_expired_are_not_offered_for_deletion() {
     assert!(build_report(&store).unretained_segments[0] >= OLD_SEGMENTS.end);
 }
 
+/// F1021.
+#[test]
+fn payloads_without_their_blocks_stay_under_a_number() {
+    let create_options = |block_retention, payload_retention| RetentionOptions {
+        block_retention: Some(block_retention),
+        payload_retention: Some(payload_retention),
+        ..set_share("0")
+    };
+    let update = create_update("0");
+    let (mut store, disk) =
+        create_follower(create_options(Retention::Forced(0), Retention::All), update);
+    store.prune(&[], &[]).unwrap();
+    start_node(&disk, create_options(Retention::Auto, Retention::All));
+    let store = start_node(&disk, create_options(Retention::Auto, Retention::Slots(8192)));
+    check_stored(&store, |_| false, |_| true);
+    assert!(build_report(&store).unretained_segments.iter().all(|it| !OLD_SEGMENTS.contains(it)));
+}
+
+#[test]
+fn numeric_payload_retention_keeps_the_blocks_of_its_slots() {
+    let options =
+        RetentionOptions { payload_retention: Some(Retention::Slots(LAST_SLOT)), ..set_share("0") };
+    let disk = create_follower(options, create_update("0")).1;
+    check_stored(&restart_and_prune(&disk, options, create_update("0")), |_| true, |_| true);
+}
+
 /// F834: release 0.6.0 stored no owner of the seed without stake.
 #[test]
 fn stakers_that_copy_a_seed_without_an_owner_draw_different_ones() {
