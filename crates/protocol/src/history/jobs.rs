@@ -72,7 +72,7 @@ pub(super) enum Task {
     Rebuild(Box<Rebuild>),
     WriteSnapshot { checkpoint: Checkpoint, base: ReplayBase },
     AdvanceSnapshot { epoch: Epoch, finalized: Anchor },
-    Scrub { start_slot: Slot },
+    Scrub { start_slot: Slot, file_index: Option<usize> },
     FindMissingSnapshot { finalized: Anchor, skipped_count: usize },
     UpdateShare(ShareTask),
 }
@@ -146,13 +146,26 @@ impl Job {
                 registry: finalized.state.get_registry().clone(),
             },
             Task::UpdateShare(task) => Outcome::ShareUpdated(task.run(context)),
-            Task::Scrub { start_slot } => {
+            Task::Scrub { start_slot, file_index } => {
+                if let Some(Err(error)) = file_index.map(|index| context.scrub_file(index)) {
+                    tracing::warn!(%error, "cannot scrub a snapshot or the manifest");
+                }
                 let next_slot = (context.reader.scrub(start_slot, SCRUB_STEP_BYTES)).inspect_err(
                     |error| tracing::warn!(%error, start_slot, "cannot scrub history"),
                 );
                 Outcome::Scrubbed { next_slot: next_slot.ok().flatten() }
             }
         })
+    }
+}
+
+impl JobContext {
+    /// Consecutive values of `index` visit each snapshot and the manifest.
+    fn scrub_file(&self, index: usize) -> Result<(), StorageError> {
+        match (index % (self.snapshots.get_count() + 1)).checked_sub(1) {
+            Some(snapshot_index) => self.snapshots.scrub(snapshot_index),
+            None => self.store.lock().scrub_manifest(),
+        }
     }
 }
 

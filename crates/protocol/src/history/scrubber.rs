@@ -27,6 +27,9 @@ pub(super) struct Scrubber {
     /// The slots that this epoch's steps have yet to pass, and those of the whole history.
     due_slot_count: u64,
     anchor_slot: Slot,
+    /// Each epoch's first step also reads one snapshot or the manifest.
+    due_file_index: Option<usize>,
+    epoch_count: usize,
     finished_step_count: u32,
     is_running: bool,
     seed: u64,
@@ -39,6 +42,8 @@ impl Scrubber {
             due_step_count: START_STEP_COUNT,
             due_slot_count: 0,
             anchor_slot: 0,
+            due_file_index: None,
+            epoch_count: 0,
             finished_step_count: 0,
             is_running: false,
             seed,
@@ -48,13 +53,18 @@ impl Scrubber {
     /// Call it once in each `epoch_duration`.
     pub fn request_steps(&mut self, anchor_slot: Slot, epoch_duration: Duration) {
         self.due_step_count = self.due_step_count.max(STEPS_PER_EPOCH);
+        if self.due_file_index.is_none() {
+            (self.due_file_index, self.epoch_count) =
+                (Some(self.epoch_count), self.epoch_count + 1);
+        }
         let slot_count = anchor_slot as f64 * epoch_duration.div_duration_f64(MAX_PASS_DURATION);
         (self.due_slot_count, self.anchor_slot) = (slot_count as u64, anchor_slot);
     }
 
     pub fn poll(&mut self, reader: &HistoryReader, outbox: &mut Outbox) {
         if self.is_step_due() && reader.get_coverage().get_anchor_header().is_some() {
-            outbox.start_job(Task::Scrub { start_slot: self.start_step() });
+            let file_index = self.due_file_index.take();
+            outbox.start_job(Task::Scrub { start_slot: self.start_step(), file_index });
         }
     }
 

@@ -90,6 +90,15 @@ impl ManifestLog {
         Ok((log, loaded))
     }
 
+    /// Reads both copies, and returns whether one is damaged. The next commit then rewrites both.
+    pub fn find_damage(&mut self, disk: &dyn Disk) -> Result<bool, StorageError> {
+        let (log, loaded) = Self::open(disk, self.metadata, self.sequence)?;
+        // A file that was deleted has a new handle.
+        self.files = log.files;
+        self.has_damage |= loaded.damaged_copy_count > 0;
+        Ok(loaded.damaged_copy_count > 0)
+    }
+
     /// Makes the `changed_periods` of `manifests` durable in both copies.
     pub fn commit(
         &mut self,

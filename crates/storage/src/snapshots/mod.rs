@@ -188,6 +188,24 @@ impl SnapshotStore {
         Ok(names)
     }
 
+    pub fn get_count(&self) -> usize {
+        self.epochs.lock().len()
+    }
+
+    /// Reads the snapshot at `index` in the order of their epochs, and removes it if it fails its checksum.
+    pub fn scrub(&self, index: usize) -> Result<(), StorageError> {
+        let Some(epoch) = self.epochs.lock().iter().nth(index).copied() else { return Ok(()) };
+        if self.read_checked(epoch, |_| ())?.is_some() {
+            return Ok(());
+        }
+        // Another job may have removed it during the read.
+        if self.epochs.lock().contains(&epoch) {
+            tracing::warn!(epoch, "removing a state snapshot that fails its checks");
+            metrics::counter!("cassowary_snapshots_damaged_total").increment(1);
+        }
+        self.remove(epoch)
+    }
+
     pub fn remove(&self, epoch: Epoch) -> Result<(), StorageError> {
         self.epochs.lock().remove(&epoch);
         Ok(self.disk.remove_file(&get_file_name(epoch))?)

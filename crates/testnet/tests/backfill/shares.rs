@@ -6,6 +6,7 @@ use std::time::Duration;
 use cassowary_protocol::history::LocalStake;
 use cassowary_storage::{
     Disk, DiskSpace, HistoryOptions, MemoryDisk, Retention, RetentionOptions, SnapshotStore,
+    audit_history,
 };
 use cassowary_types::constants::SLOTS_PER_EPOCH;
 use cassowary_types::p2p::{NetworkEvent, PeerId};
@@ -251,6 +252,25 @@ fn disk_is_measured_and_scrubbed_while_finality_stalls() {
     assert!(coverage.is_complete() && !reader.get_coverage().get_missing_payloads().is_empty());
     // The records are rebuilt from their blocks, without a peer.
     assert_eq!(reader.get_coverage().get_verified_ranges(), coverage.get_verified_ranges());
+}
+
+/// F1022.
+#[test]
+fn scrub_finds_damage_in_a_snapshot_and_in_a_copy_of_the_manifest() {
+    let mut network = Network::new(8);
+    let node = add_node(&mut network, 8, 0);
+    finalize_all(&mut network, 20);
+    let disk = network.nodes[&node].history_disk.clone();
+    for name in ["snapshot-0", "manifest-1"] {
+        disk.open_existing_file(name).unwrap().unwrap().write_at(100, b"damage").unwrap();
+    }
+    let count_damage = || {
+        let report = audit_history(Arc::new(disk.copy_written())).unwrap();
+        (report.damaged_file_names.len(), report.failed_count)
+    };
+    assert_eq!(count_damage(), (1, 1));
+    network.run_for(12 * SLOTS_PER_EPOCH as u32 * FIXTURE.config.get_slot_duration());
+    assert_eq!(count_damage(), (0, 0));
 }
 
 #[test]

@@ -53,6 +53,17 @@ impl HistoryStore {
         if is_needed { self.commit() } else { Ok(()) }
     }
 
+    /// Reads both copies of the manifest, and restores them from memory if one is damaged.
+    pub fn scrub_manifest(&mut self) -> Result<(), StorageError> {
+        if self.has_failed_commit || !self.manifest_log.find_damage(&*self.shared.disk)? {
+            return Ok(());
+        }
+        tracing::warn!("restoring a damaged copy of the history manifest");
+        // Both copies must be complete before either is truncated.
+        self.staged.changed_periods.extend(0..self.staged.manifests.len() as Period);
+        self.commit()
+    }
+
     /// Moves the records of periods that have ended out of their temporary files.
     fn move_finished_periods(&mut self) -> Result<(), StorageError> {
         for period in 0..self.staged.manifests.len() as Period {
