@@ -606,6 +606,8 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F872](bugs/F872-orphan-on-the-finalized-block.md): One orphaned block after an idle time halted the execution chain
 - [K110](bugs/K110-explicit-retention-deletes-the-last-copy.md): An explicit retention deleted segments that nobody had promised (fixed)
 - [F1020](bugs/F1020-archive-reloads-its-state-while-waiting.md): The state archive decoded its last state twice a second during a backfill (fixed)
+- [F1021](bugs/F1021-missing-blocks-count-as-a-promise.md): A numeric retention took missing blocks for a promise (fixed)
+- [F1022](bugs/F1022-scrub-skips-snapshots-and-manifest.md): The scrub never read the snapshots or the manifest's copies (fixed)
 - [K111](bugs/K111-covered-blocks-skip-signatures.md): Forward sync accepted invalid signatures in covered blocks (fixed)
 - [F777](bugs/F777-release-is-guessed-from-errors.md): Peers of release 0.5.3 were told of blocks that a node lacked, and a release was guessed from errors (fixed)
 - [F833](bugs/F833-old-block-rewards-get-503.md): The rewards of a block outside the share got 503 for ever (fixed)

@@ -8,7 +8,7 @@ The project's own records named it as a limit. A model's review ranked it as a b
 
 **Fix.** No plain value deletes without a promise. The prefix `force:` does, and the directory stores it with its retention, so that offline commands see the same policy.
 
-- The start that lowers an option reads the promises from the stored blocks before its first write, so it still frees a full disk. A segment with only records counts as promised: the node has deleted its blocks after a promise, or has fetched its payloads from others.
+- The start that lowers an option reads the promises from the stored blocks before its first write, so it still frees a full disk.
 - A staker's own blocks are part of that promise. With all the stake, it would release everything to itself. A directory that has had stake therefore refuses a lower share without the prefix.
 - The warning about a lowered option now needs the prefix and a stored history. A new node used to log it.
 
@@ -19,8 +19,7 @@ The project's own records named it as a limit. A model's review ranked it as a b
 
 **Cost.** Under chain version 1 a number deletes nothing, and the start says so. The start that lowers an option decodes the blocks of every segment that it may delete.
 
-**What remains.** Blocks that a forced retention, or a number under release 0.6.0, has deleted take their promise along. If that retention is lifted later, a numeric payload retention takes those segments for promised.
-A staker that has lost its seed, and then lowers a retention, deletes its earlier share on a promise that includes its own.
+**What remains.** A staker that has lost its seed, and then lowers a retention, deletes its earlier share on a promise that includes its own.
 A damaged payload from before the first archived slot and outside a number is not fetched again: no share has it, so the node might never report `complete`.
 
 **Tests.** `numbers_delete_nothing_without_a_promise_unless_they_are_forced`, `lowered_options_free_only_promised_segments_before_their_first_write`, `staker_lowers_its_share_only_by_force`, `explicit_retention_keeps_unpromised_payloads_also_at_the_reserve`.
