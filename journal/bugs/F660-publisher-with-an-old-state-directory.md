@@ -38,6 +38,6 @@ An unpacked message shows in the bid's hash. For a packed input it fetches the k
 | Search only recent slots | A log's first line can be months old |
 | An option that creates the directory | Every first run breaks, and a unit file keeps the option |
 
-**Cost.** A directory's first input reads one record of 5.4 KB for each slot of the chain, 16,000 a second from a local node on a busy host. For a million slots that is 5.4 GB, unless `--first-slot` skips them. It also waits about three slots for an attested block, so it needs over half of the sync committee. Repeating an input, or its first message, from another directory needs `--first-slot`.
+**Cost.** A new directory's first input reads one record of 5.4 KB for each slot of the chain, 16,000 a second from a local node on a busy host. For a million slots that is 5.4 GB, unless `--first-slot` skips them. The API proves no slot of a builder's registration that could bound it. It also waits about three slots for an attested block, so it needs over half of the sync committee. Repeating an input, or its first message, from another directory needs `--first-slot`.
 
 **Tests.** `lost_directory_refuses_an_earlier_input_also_after_a_new_one`, `lost_directory_refuses_an_earlier_stream_and_publishes_another`.

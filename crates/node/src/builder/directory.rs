@@ -14,6 +14,7 @@ use cassowary_types::{Root, Slot, read_system_time};
 use serde::{Deserialize, Serialize};
 
 use super::progress::BidNonce;
+use super::trusted_root::TrustedRoots;
 use super::{PayloadSigner, Progress};
 use crate::state_file::{read_state_file, write_state_file};
 
@@ -25,7 +26,11 @@ pub struct DirectoryState {
     pub(super) nonce: BidNonce,
     /// The slot after that in which `nonce` was drawn, by the system clock.
     pub(super) first_slot: Slot,
-    /// Covers the key's payloads from before this directory, once the whole chain has been searched.
+    /// The directory was of a release up to 0.6.0 when it got `nonce`.
+    #[serde(default)]
+    is_upgraded: bool,
+    /// Covers the key's payloads that this directory does not account for. `None` is the whole chain.
+    /// It ends at `Slot::MAX` until a search has narrowed it.
     #[serde(default)]
     pub(super) earlier_slots: Option<Range<Slot>>,
     /// The highest `Progress::checked_slot` of the other inputs.
@@ -79,28 +84,37 @@ impl DirectoryState {
         Self { nonce: BidNonce::new(random_number), first_slot, ..Self::default() }
     }
 
-    /// Reads or durably creates the nonce, and reads every progress file. `proven_slot` is that of the
-    /// directory's stored root, which precedes any bid that the directory has lost. The operator vouches
+    /// Reads or durably creates the nonce, and reads every progress file. The
+    /// directory's stored root precedes any bid that the directory has lost. The operator vouches
     /// that no slot before `vouched_slot` has an unrecorded payload of the input of `own_path`.
     pub(super) fn load(
         directory: &Path,
         signer: &PayloadSigner,
         own_path: &Path,
-        proven_slot: Slot,
+        roots: &TrustedRoots,
         vouched_slot: Slot,
     ) -> io::Result<Self> {
-        let (nonce_path, files) = (get_nonce_path(directory, signer), read_files(directory)?);
+        let (nonce_path, mut files) = (get_nonce_path(directory, signer), read_files(directory)?);
         let next_slot = signer.config.get_slot_at(read_system_time()) + 1;
+        let proven_slot = roots.upgrade_slot.unwrap_or(roots.stored_slot);
+        let lacks_nonce =
+            |it: &Progress| it.nonce.is_none() && it.genesis_time == signer.config.genesis_time;
+        // Each restore of a directory of release 0.6.0 has to get the same nonce.
+        let stream_id =
+            files.values().find(|it| lacks_nonce(it) && it.stream_id != 0).map(|it| it.stream_id);
         let mut state = match read_state_file(&nonce_path, NONCE_FORMAT_VERSION)? {
             Some(state) => state,
             None => {
-                // Each restore of a directory of release 0.6.0 has to get the same nonce.
                 let is_of_earlier_release = files.values().all(|it| it.nonce.is_none());
-                let stream_id = files.values().map(|it| it.stream_id).find(|id| *id != 0);
-                let state = match stream_id.filter(|_| is_of_earlier_release) {
-                    Some(stream_id) => Self::new(stream_id, proven_slot),
+                let mut state = match stream_id.filter(|_| is_of_earlier_release) {
+                    Some(stream_id) => {
+                        Self { is_upgraded: true, ..Self::new(stream_id, proven_slot) }
+                    }
                     None => Self::new(rand::random(), next_slot),
                 };
+                // Such a directory accounts for the slots up to its last run.
+                state.earlier_slots = (roots.upgrade_slot.filter(|_| is_of_earlier_release))
+                    .map(|slot| slot..Slot::MAX);
                 state.save(&nonce_path)?;
                 state
             }
@@ -110,6 +124,17 @@ impl DirectoryState {
         // The clock was ahead when the nonce was drawn.
         if state.first_slot > next_slot {
             state.first_slot = proven_slot;
+        }
+        // A file of release 0.6.0 gets both values now, since the nonce's file can be removed before its
+        // input runs again. A backup can also have been extracted over a later nonce.
+        let (nonce, first_slot) = match stream_id.filter(|_| !state.is_upgraded) {
+            Some(stream_id) => (BidNonce::new(stream_id), proven_slot.min(state.first_slot)),
+            None => (state.nonce, state.first_slot),
+        };
+        for (path, progress) in files.iter_mut().filter(|(_, it)| lacks_nonce(it)) {
+            // A `checked_slot` of 0 means that none is known, and slot 0 has no payload.
+            (progress.nonce, progress.checked_slot) = (Some(nonce), first_slot.max(1));
+            write_state_file(path, PROGRESS_FORMAT_VERSION, progress)?;
         }
         // Only its own nonce shows what a begun input has lost, also after that nonce's file was removed.
         let begun_input = files
@@ -156,7 +181,9 @@ mod tests {
     fn load_state(directory: &Path) -> io::Result<DirectoryState> {
         let config = ChainBuilder::new(1, 64).get_config().clone();
         let key = BuilderKey { builder_index: 0, secret_key: derive_builder_secret_key(1, 0) };
-        DirectoryState::load(directory, &PayloadSigner { config, key }, Path::new(""), 5, 0)
+        let mut roots = TrustedRoots::load(directory, None, false, &config);
+        roots.stored_slot = 5;
+        DirectoryState::load(directory, &PayloadSigner { config, key }, Path::new(""), &roots, 0)
     }
 
     fn write_progress(directory: &Path, name_byte: u8, progress: &Progress) {
@@ -179,7 +206,8 @@ mod tests {
     fn copies_of_a_directory_of_release_0_6_0_get_one_nonce() {
         let [first, second] = [(); 2].map(|()| {
             let directory = tempfile::tempdir().unwrap();
-            write_progress(directory.path(), 1, &Progress::new(0, 7));
+            let genesis_time = ChainBuilder::new(1, 64).get_config().genesis_time;
+            write_progress(directory.path(), 1, &Progress::new(genesis_time, 7));
             load_state(directory.path()).unwrap()
         });
         assert_eq!((first.nonce, first.first_slot), (second.nonce, 5));

@@ -1,8 +1,10 @@
 //! Searches the chain for an input that a run with another state directory has begun, since a lost
 //! directory looks like a new one. It believes no node.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use cassowary_api::BlockId;
@@ -25,6 +27,8 @@ use super::{BidMatcher, DirectoryState, PayloadSigner};
 
 const RECORDS_PER_REQUEST: u64 = 256;
 const LOG_INTERVAL_SLOTS: u64 = 256 * RECORDS_PER_REQUEST;
+/// The search ends after this many rounds in which the nodes supply a block, but not its payload.
+const MAX_PAYLOAD_ROUNDS: u64 = 4 * SLOTS_PER_EPOCH;
 
 /// The newest headers that the publisher has proven.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +60,8 @@ impl InputStart {
 pub(super) enum SearchResult {
     /// The slot that includes the input's first payload.
     Found(Slot),
+    /// The slot of a payload of the key that no node supplies.
+    Unavailable(Slot),
     /// The slots from the key's first payload to its last, among the searched ones.
     Absent(Range<Slot>),
 }
@@ -70,6 +76,8 @@ pub(super) struct Search {
     /// The slots that are left.
     slots: Range<Slot>,
     payload_slots: Option<Range<Slot>>,
+    /// By slot, the number of rounds in which no node has supplied the payload.
+    payload_failure_counts: BTreeMap<Slot, u64>,
 }
 
 fn require_proof(is_proven: bool, subject: &str) -> Result<(), ClientError> {
@@ -87,7 +95,16 @@ impl Search {
     ) -> Self {
         let nodes = nodes.iter().map(|it| it.clone().with_progress_timeout(PROGRESS_TIMEOUT));
         let (nodes, own_bids) = (nodes.collect(), BidMatcher::new(signer.clone()));
-        Self { signer, own_bids, directory, nodes, input_start, slots, payload_slots: None }
+        Self {
+            signer,
+            own_bids,
+            directory,
+            nodes,
+            input_start,
+            slots,
+            payload_slots: None,
+            payload_failure_counts: BTreeMap::new(),
+        }
     }
 
     /// Ends at the end of the slots, or with an attested block that is later than this call.
@@ -111,7 +128,7 @@ impl Search {
                     continue;
                 };
             match result {
-                Ok(Some(slot)) => return SearchResult::Found(slot),
+                Ok(Some(result)) => return result,
                 Ok(None) => failure_count = 0,
                 Err(error) => {
                     if failure_count % SLOTS_PER_EPOCH == TOLERATED_FAILURE_COUNT {
@@ -137,17 +154,10 @@ impl Search {
     async fn search_records(
         &mut self,
         finalized: BeaconBlockHeader,
-    ) -> Result<Option<Slot>, ClientError> {
+    ) -> Result<Option<SearchResult>, ClientError> {
         let (first_slot, root) = (self.slots.start, finalized.tree_hash_root());
         let end_slot = self.slots.end.min(finalized.slot);
         let count = RECORDS_PER_REQUEST.min(end_slot - first_slot);
-        if first_slot % LOG_INTERVAL_SLOTS < RECORDS_PER_REQUEST && count == RECORDS_PER_REQUEST {
-            tracing::info!(
-                first_slot,
-                end_slot,
-                "searching for an earlier run; --first-slot skips slots"
-            );
-        }
         let fetch_records = async |node: &ApiClient| {
             let records = node.get_history_records(first_slot, count, Some(root)).await?;
             let is_valid = |(slot, it): (Slot, &HistoryRecord)| it.verify(slot, root).is_ok();
@@ -158,11 +168,18 @@ impl Search {
         for record in self.ask_nodes(fetch_records).await? {
             if let Some(block) = record.block.filter(|_| record.payload_included == Some(true))
                 // The sibling of a bid in its block is its signature.
-                && self.check_payload(&block.bid, block.bid_branch[0], BlockId::Slot(record.slot)).await?
+                && let Some(result) = self.check_payload(&block.bid, block.bid_branch[0], BlockId::Slot(record.slot)).await?
             {
-                return Ok(Some(record.slot));
+                return Ok(Some(result));
             }
             self.slots.start = record.slot + 1;
+        }
+        if first_slot % LOG_INTERVAL_SLOTS < RECORDS_PER_REQUEST && count == RECORDS_PER_REQUEST {
+            tracing::info!(
+                first_slot,
+                end_slot,
+                "searching for an earlier run; --first-slot skips slots"
+            );
         }
         Ok(None)
     }
@@ -171,7 +188,7 @@ impl Search {
     async fn search_blocks(
         &mut self,
         attested: BeaconBlockHeader,
-    ) -> Result<Option<Slot>, ClientError> {
+    ) -> Result<Option<SearchResult>, ClientError> {
         let (mut root, mut included_hash) = (attested.tree_hash_root(), None);
         while root != self.signer.config.genesis_block_root {
             let fetch_block = async |node: &ApiClient| {
@@ -185,7 +202,7 @@ impl Search {
             let bid = block.body.signed_execution_payload_bid;
             if self.slots.contains(&block.slot)
                 && included_hash == Some(bid.message.payload_hash)
-                && self
+                && let Some(result) = self
                     .check_payload(
                         &bid.message,
                         bid.signature.tree_hash_root(),
@@ -193,7 +210,7 @@ impl Search {
                     )
                     .await?
             {
-                return Ok(Some(block.slot));
+                return Ok(Some(result));
             }
             (root, included_hash) = (block.parent_root, Some(bid.message.parent_payload_hash));
         }
@@ -201,41 +218,57 @@ impl Search {
         Ok(None)
     }
 
-    /// Returns whether the included payload of `bid`, in the block `id`, is the key's and starts the input.
+    /// Returns a result if the included payload of `bid`, in the block `id`, is the key's and can start the input.
     async fn check_payload(
         &mut self,
         bid: &ExecutionPayloadBid,
         signature_root: Root,
         id: BlockId,
-    ) -> Result<bool, ClientError> {
+    ) -> Result<Option<SearchResult>, ClientError> {
         let DirectoryState { nonce, first_slot, .. } = self.directory;
         if (bid.slot >= first_slot && nonce.is_in_bid(bid))
             || !self.own_bids.is_own_bid_with_root(bid, signature_root)
+            || self.directory.other_bids.contains(&bid.tree_hash_root())
         {
-            return Ok(false);
+            return Ok(None);
         }
         let slots = self.payload_slots.get_or_insert(bid.slot..bid.slot);
         *slots = slots.start.min(bid.slot)..slots.end.max(bid.slot + 1);
-        match &self.input_start {
+        let is_start = match &self.input_start {
             InputStart::Single(root) => {
                 let fields = [bid.parent_payload_hash, bid.slot.tree_hash_root(), *root];
-                Ok(merkleize(&fields, 2) == bid.payload_hash)
+                merkleize(&fields, 2) == bid.payload_hash
             }
             InputStart::Packed(piece) => {
+                let gone_count = AtomicUsize::new(0);
                 let fetch_payload = async |node: &ApiClient| {
-                    let payload = node.get_envelope(id).await?.message.payload;
+                    let envelope = node.get_envelope(id).await.inspect_err(|error| {
+                        gone_count.fetch_add(error.is_gone().into(), Ordering::Relaxed);
+                    });
+                    let payload = envelope?.message.payload;
                     require_proof(payload.compute_hash() == bid.payload_hash, "the payload")
                         .map(|()| payload)
                 };
-                let payload = self.ask_nodes(fetch_payload).await?;
-                Ok(PackedHeader::split_payload(&payload.transactions).is_some_and(
-                    |(header, bytes)| {
-                        header.offset == 0
-                            && bytes.starts_with(piece)
-                            && bytes.is_empty() == piece.is_empty()
-                    },
-                ))
+                let payload = match self.ask_nodes(fetch_payload).await {
+                    Ok(payload) => payload,
+                    Err(error) => {
+                        let failure_count =
+                            self.payload_failure_counts.entry(bid.slot).or_default();
+                        *failure_count += 1;
+                        let is_unavailable = gone_count.into_inner() == self.nodes.len()
+                            || *failure_count >= MAX_PAYLOAD_ROUNDS;
+                        return is_unavailable
+                            .then_some(Some(SearchResult::Unavailable(bid.slot)))
+                            .ok_or(error);
+                    }
+                };
+                PackedHeader::split_payload(&payload.transactions).is_some_and(|(header, bytes)| {
+                    header.offset == 0
+                        && bytes.starts_with(piece)
+                        && bytes.is_empty() == piece.is_empty()
+                })
             }
-        }
+        };
+        Ok(is_start.then_some(SearchResult::Found(bid.slot)))
     }
 }

@@ -83,6 +83,12 @@ pub enum PublishError {
          to publish the whole input again"
     )]
     EarlierRun(Slot),
+    #[error(
+        "no node supplies this key's payload of slot {0}, so it can be the start of the input, from a \
+         run that the state directory does not know; if the input is new, pass a --first-slot after \
+         that run, such as the current slot, or else give that run's --state-dir"
+    )]
+    UnavailablePayload(Slot),
     #[error("cannot use {path}: {cause}")]
     NonceFile { path: PathBuf, cause: io::Error },
     #[error("cannot prove finality: {0}")]
@@ -284,19 +290,15 @@ async fn publish_input(
     let (path, seed) = locate_progress(&signer, &state_directory, &first_item, is_packed);
     input.next_item = Some(Ok(first_item.clone()));
     let file = ProgressFile { path, _directory: disk.clone() };
-    let progress =
-        read_progress(&file.path, config.genesis_time).map_err(|it| file.describe_error(it))?;
     let nonce_path = get_nonce_path(&state_directory, &signer);
     let trusted_roots =
         TrustedRoots::load(&state_directory, trusted_root, policy.accepts_old_checkpoint(), config);
-    let directory = DirectoryState::load(
-        &state_directory,
-        &signer,
-        &file.path,
-        trusted_roots.stored_slot,
-        first_slot,
-    )
-    .map_err(|cause| PublishError::NonceFile { path: nonce_path.clone(), cause })?;
+    let directory =
+        DirectoryState::load(&state_directory, &signer, &file.path, &trusted_roots, first_slot)
+            .map_err(|cause| PublishError::NonceFile { path: nonce_path.clone(), cause })?;
+    // Loading the directory can have rewritten the file.
+    let progress =
+        read_progress(&file.path, config.genesis_time).map_err(|it| file.describe_error(it))?;
     let stream_id = progress.stream_id;
     let layout = if is_packed { Layout::Packed { stream_id } } else { Layout::Single };
     let spool = Arc::new(Spool::new(disk, layout, seed).map_err(PublishError::Spool)?);
@@ -330,6 +332,7 @@ async fn publish_input(
     let read_input = async {
         if is_new_input {
             let slots = searched_directory.earlier_slots.clone().unwrap_or(0..Slot::MAX);
+            let narrows_slots = slots.end == Slot::MAX && first_slot <= slots.start;
             let (input_start, slots) =
                 (InputStart::new(first_item, is_packed), slots.start.max(first_slot)..slots.end);
             let search = Search::new(
@@ -337,13 +340,16 @@ async fn publish_input(
                 searched_directory.clone(),
                 &driver.nodes,
                 input_start,
-                slots.clone(),
+                slots,
             );
             match search.find_input(proven_headers).await {
                 SearchResult::Found(slot) => return Err(PublishError::EarlierRun(slot)),
-                SearchResult::Absent(earlier_slots) if slots == (0..Slot::MAX) => {
-                    let (earlier_slots, path) = (Some(earlier_slots), nonce_path.clone());
-                    let state = DirectoryState { earlier_slots, ..searched_directory };
+                SearchResult::Unavailable(slot) => {
+                    return Err(PublishError::UnavailablePayload(slot));
+                }
+                SearchResult::Absent(earlier_slots) if narrows_slots => {
+                    let (mut state, path) = (searched_directory, nonce_path.clone());
+                    state.earlier_slots = Some(earlier_slots);
                     run_blocking(move || {
                         state.save(&path).map_err(|cause| PublishError::NonceFile { path, cause })
                     })

@@ -19,6 +19,9 @@ struct StoredRoot {
     finalized_root: Root,
     finalized_slot: Slot,
     genesis_time: u64,
+    /// It is absent up to release 0.6.0, whose directories have no nonce.
+    #[serde(default)]
+    has_nonce: bool,
 }
 
 #[derive(Clone)]
@@ -30,6 +33,8 @@ pub(super) struct TrustedRoots {
     /// The slot of `stored_root`, or 0.
     pub stored_slot: Slot,
     pub stored_root: Option<Root>,
+    /// The slot of a root that a release up to 0.6.0 has stored, from any given root.
+    pub upgrade_slot: Option<Slot>,
     /// The operator's root, or the genesis block's.
     pub given_root: Root,
     pub accepts_old_checkpoint: bool,
@@ -52,14 +57,14 @@ impl TrustedRoots {
             );
         });
         let (may_write, stored) = (stored.is_ok(), stored.ok().flatten());
-        let stored = stored.filter(|stored| {
-            stored.genesis_time == genesis_time
-                && given_root.is_none_or(|root| root == stored.trusted_root)
-        });
+        let stored = stored.filter(|it| it.genesis_time == genesis_time);
+        let upgrade_slot = stored.filter(|it| !it.has_nonce).map(|it| it.finalized_slot);
+        let stored = stored.filter(|it| given_root.is_none_or(|root| root == it.trusted_root));
         Self {
             path,
             genesis_time,
             may_write,
+            upgrade_slot,
             stored_slot: stored.map_or(0, |it| it.finalized_slot),
             stored_root: stored.map(|it| it.finalized_root),
             given_root: (given_root.or(stored.map(|it| it.trusted_root)))
@@ -78,6 +83,7 @@ impl TrustedRoots {
             finalized_root: header.tree_hash_root(),
             finalized_slot: header.slot,
             genesis_time: self.genesis_time,
+            has_nonce: true,
         };
         write_state_file(&self.path, FORMAT_VERSION, &stored)
     }

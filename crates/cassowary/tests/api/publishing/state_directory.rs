@@ -12,7 +12,29 @@ fn copy_directory(source: &Path, target: &Path) {
     }
 }
 
+/// Removes the files and fields that release 0.6.0 does not write.
+fn convert_to_release_0_6_0(directory: &Path) {
+    for path in directory.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        if name.starts_with("nonce-") {
+            std::fs::remove_file(path).unwrap();
+        } else if name.ends_with(".json") || name == "trusted-root" {
+            let mut fields: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+            for key in ["nonce", "checked_slot", "save_count", "other_save_count", "has_nonce"] {
+                fields.as_object_mut().unwrap().remove(key);
+            }
+            std::fs::write(path, fields.to_string()).unwrap();
+        }
+    }
+}
+
 impl TestNetwork {
+    async fn run_builder(&mut self, url: String, lines: &[&str], options: &[&str]) -> Option<i32> {
+        let mut builder = self.create_command(&[url], lines).args(options).spawn().unwrap();
+        self.run_until(|_| builder.try_wait().unwrap().is_some()).await;
+        builder.wait().await.unwrap().code()
+    }
+
     /// Requires exit code 1 with `expected_message`, and no further payload.
     async fn expect_refusal(&mut self, lines: &[&str], expected_message: &str) {
         let (mut builder, count) =
@@ -70,6 +92,54 @@ async fn lost_directory_refuses_an_earlier_stream_and_publishes_another() {
         assert_eq!(actual, (Some(expected_code), expected_count), "{}", network.read_log());
         std::fs::remove_dir_all(network.get_path("key.json.state")).unwrap();
     }
+}
+
+#[tokio::test]
+async fn deleted_payload_ends_the_search_unless_the_directory_is_of_release_0_6_0() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let [directory, backup] = ["key.json.state", "backup"].map(|it| network.get_path(it));
+    assert_eq!(network.run_builder(network.get_url(), &["a"], &["--pack"]).await, Some(0));
+    let mut entries = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let progress_path = entries.find(|path| path.extension().is_some_and(|it| it == "json"));
+    // Release 0.6.0 removes the progress of a completed input.
+    std::fs::remove_file(progress_path.unwrap()).unwrap();
+    copy_directory(&directory, &backup);
+    convert_to_release_0_6_0(&backup);
+    std::fs::remove_dir_all(&directory).unwrap();
+
+    let suffix = format!("envelopes/{}", network.included[0].0);
+    let url = start_proxy(&network.node, move |path| {
+        path.ends_with(&suffix).then(|| StatusCode::GONE.into_response())
+    });
+    let url = url.await;
+    assert_eq!(network.run_builder(url.clone(), &["b"], &["--pack"]).await, Some(1));
+    assert!(network.read_log().contains("pass a --first-slot after"), "{}", network.read_log());
+    copy_directory(&backup, &directory);
+    assert_eq!(network.run_builder(url.clone(), &["b"], &["--pack"]).await, Some(0));
+    // That directory does not vouch for the slots since its last run.
+    copy_directory(&backup, &directory);
+    assert_eq!(network.run_builder(url, &["b"], &["--pack"]).await, Some(1));
+    assert!(network.read_log().contains("with the start of the input"), "{}", network.read_log());
+    assert_eq!(network.included.len(), 2);
+}
+
+#[tokio::test]
+async fn input_of_a_backup_of_release_0_6_0_is_refused_also_after_the_nonce_is_removed() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let [directory, backup] = ["key.json.state", "backup"].map(|it| network.get_path(it));
+    assert_eq!(network.run_builder(network.get_url(), &["a"], &["--keep-progress"]).await, Some(0));
+    convert_to_release_0_6_0(&directory);
+    copy_directory(&directory, &backup);
+    network.kill_builder_after(&["a", "b", "c"], 2).await;
+    copy_directory(&backup, &directory);
+    network.expect_refusal(&["x"], "an older backup").await;
+
+    let log = network.read_log();
+    let nonce_path = log.split(' ').find(|word| word.contains("/nonce-")).unwrap();
+    std::fs::remove_file(network.get_path(nonce_path)).unwrap();
+    let builder = network.spawn_builder(&[network.get_url()], &["x"]);
+    network.expect_success(builder, &["a", "b", "x"]).await;
+    network.expect_refusal(&["a", "b", "c"], "an older backup").await;
 }
 
 #[tokio::test]
