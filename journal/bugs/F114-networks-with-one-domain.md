@@ -24,9 +24,11 @@ which Altair's optimistic update and every released node lack. A client that req
 But while 50 to 67% of the committee sign, a node keeps its last stronger finality update, so the chain grows to thousands of requests. An independent test found a client behind a
 rate limit, and a browser program of 0.4.0, 1,202 slots behind in such a stall. That harms every network. `optimistic_header_needs_no_ancestors_while_under_two_thirds_sign` guards against it.
 
-**Fix for optimistic headers.** Only a network whose proven rules show a genesis of chain version 1 can share its domain. There a header counts only if its finality update shows the client's committee, or if it is a child of the optimistic header. That takes no request, and other networks keep Altair's rule.
+**Fix for optimistic headers.** Only a network whose proven rules show a genesis of chain version 1 can share its domain. There a header counts only if its finality update shows the client's committee, or if it is a child of the optimistic header. A header that under two thirds of the seats have signed is exempt. That takes no request, and other networks keep Altair's rule.
 `optimistic_header_of_a_network_with_the_same_keys_is_ignored_after_a_genesis_of_version_1` shows it.
 
-**Cost.** On those networks, while 50 to 67% of the committee sign, a client that misses a header waits for the next finality update.
+**Open.** A server can pass off a foreign header that 257 to 341 seats have signed, and then its descendants. `foreign_optimistic_header_with_under_two_thirds_of_the_seats_is_ignored` passes while that shows.
+The attempt without the exemption halted clients and publishers in a stall ([F1051](F1051-version-1-clients-halt-in-a-stall.md)), on every network with a genesis of version 1. No proof shows which release has created a network.
+A branch for each header is left to try, and needs new nodes and new browser programs.
 
 **A limit** remains for two launches with equal committees: from one genesis state of version 1, or with a single validator. `optimistic_update_is_of_the_own_network_in_one_run_and_foreign_in_another` gives a client the same bytes in two runs. All validators have then signed both chains.

@@ -154,7 +154,8 @@ fn find_committee_pair_root(update: &LightClientUpdate) -> Option<Root> {
 ///
 /// Networks with the same keys have one signing domain. Finality therefore counts only if the
 /// attested state has a committee of the follower's chain. An optimistic update cannot show that, so on a
-/// network that may share its domain it counts only for a child of the optimistic header.
+/// network that may share its domain it counts only for a child of the optimistic header, unless under two
+/// thirds of the seats have signed it. A node then serves no new finality update that could bridge a gap.
 #[derive(Clone, Debug)]
 pub struct Follower {
     config: NetworkConfig,
@@ -386,6 +387,7 @@ impl Follower {
             && attested_header.slot > self.optimistic_header.slot
             && (is_of_own_chain
                 || !self.may_share_domain()
+                || signer_count < SUPERMAJORITY_SEAT_COUNT
                 || attested_header.parent_root == self.optimistic_header.tree_hash_root());
         if !is_of_own_chain && finalized_slot > self.finalized_header.slot {
             return Err(UpdateError::UnprovenChain);

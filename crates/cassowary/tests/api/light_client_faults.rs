@@ -23,7 +23,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
 
-use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder};
+use crate::fixture::{TEST_TIMEOUT, TestNode, create_chain_builder, create_chain_builder_with};
 use crate::light_client::{
     assert_failure, create_client_command, read_last_line, run_light_client, start_node,
     start_server,
@@ -446,12 +446,7 @@ async fn missing_period_updates_do_not_stop_the_client() {
 
 #[tokio::test]
 async fn optimistic_header_needs_no_ancestors_while_under_two_thirds_sign() {
-    let mut builder = ChainBuilder::with_options(&GenesisOptions {
-        genesis_time: read_system_time().as_secs() - 190,
-        slot_duration_ms: 1000,
-        parameters: Some(Default::default()),
-        ..GenesisOptions::default()
-    });
+    let mut builder = create_chain_builder_with(190, GenesisOptions::create_version_1());
     let mut node = TestNode::start(builder.get_config(), builder.get_anchor(), true).await;
     let trusted_root = node.extend_chain(&mut builder, 1..=170)[63].root;
     let options = BlockOptions { sync_participation: 0.58, ..BlockOptions::default() };

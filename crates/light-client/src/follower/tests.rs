@@ -359,6 +359,24 @@ fn optimistic_header_of_a_network_with_the_same_keys_is_ignored_after_a_genesis_
     }
 }
 
+mod known_issues {
+    use super::*;
+
+    /// F114: the follower's own network sends the same in a stall.
+    #[test]
+    fn foreign_optimistic_header_with_under_two_thirds_of_the_seats_is_ignored() {
+        let mut follower = MockChain::new(SignatureScheme::StandIn).start_follower(32);
+        follower.trust.rules = Some((32, RulesSummary::default()));
+        let foreign_chain =
+            MockChain { committee_offset: 7, ..MockChain::new(SignatureScheme::StandIn) };
+        for (signer_count, expected_slot) in [(342, 32), (341, 300)] {
+            let update = omit_both(foreign_chain.build_update(300, signer_count));
+            follower.process_update(update, CURRENT_SLOT).unwrap();
+            assert_eq!(follower.get_optimistic_header().slot, expected_slot);
+        }
+    }
+}
+
 /// A limit of `docs/promises.md`. In one run, period 1 has no finality, and only half of its committee signs. In
 /// the other, that half signs an invented state, and the server withholds the update of the whole committee.
 #[test]
