@@ -247,7 +247,8 @@ impl RetentionOptions {
         let anchor = metadata.read_anchor(&*disk)?;
         let backup: Option<RetentionBackup> = metadata.read_file(&*disk, RETENTION_FILE)?;
         let stored = self.load_policy(&*disk, metadata, anchor.as_ref(), backup, new_seed)?;
-        let policy = self.change_policy(stored);
+        let is_unseeded = SharePolicy::read(&*disk, metadata)?.is_some_and(|it| it.is_unseeded());
+        let policy = self.change_policy(stored, is_unseeded);
         let SharePolicy { share, block_retention, payload_retention, .. } = policy;
         if share < stored.share && stored.has_staker() && !self.is_share_forced() {
             return Err(StorageError::ShareBelowPromise { stored: stored.share, given: share });
@@ -377,7 +378,11 @@ impl RetentionOptions {
         Ok(policy)
     }
 
-    fn change_policy(self, stored: SharePolicy) -> SharePolicy {
+    /// Unless the directory `is_unseeded`, the promises of its inherited history can be those of a lost seed.
+    fn change_policy(self, stored: SharePolicy, is_unseeded: bool) -> SharePolicy {
+        let releases_history = |retention: Retention, previous| {
+            retention.is_below(previous) && (is_unseeded || retention.is_forced())
+        };
         let mut policy = stored;
         match self.share {
             Some(ShareOption::Fixed(share) | ShareOption::Forced(share)) => {
@@ -387,11 +392,11 @@ impl RetentionOptions {
             None => {}
         }
         policy.block_retention = self.block_retention.unwrap_or(stored.block_retention);
-        if policy.block_retention.is_below(stored.block_retention) {
+        if releases_history(policy.block_retention, stored.block_retention) {
             policy.inherited_block_end_slot = 0;
         }
         policy.payload_retention = self.payload_retention.unwrap_or(stored.payload_retention);
-        if policy.payload_retention.is_below(stored.payload_retention) {
+        if releases_history(policy.payload_retention, stored.payload_retention) {
             policy.inherited_payload_end_slot = 0;
         }
         policy

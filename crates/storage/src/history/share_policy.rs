@@ -93,7 +93,7 @@ pub(super) struct SharePolicy {
     pub block_retention: Retention,
     pub payload_retention: Retention,
     /// Blocks and payloads before these slots were stored under another seed or under none, so no share says who else
-    /// has them. They stay until the operator lowers their retention. `Slot::MAX` until the first update, if the
+    /// has them. They stay until the operator forces a lower retention. `Slot::MAX` until the first update, if the
     /// directory has also lost its anchor.
     pub inherited_block_end_slot: Slot,
     pub inherited_payload_end_slot: Slot,

@@ -612,3 +612,19 @@ fn staker_lowers_its_share_only_by_force() {
     check_stored(&start_node(&disk, Default::default()), |_| true, |_| true);
     check_stored(&start_node(&disk, set_share("force:0.25")), |_| true, is_in_share("0.25"));
 }
+
+/// K110: the promises of its segments include those of the lost seed.
+#[test]
+fn history_of_a_lost_seed_is_deleted_only_by_force() {
+    let disk = create_follower(Default::default(), create_update("1")).1;
+    ["share-0", "share-1"].iter().for_each(|name| disk.remove_file(name).unwrap());
+    for (options, is_kept) in [
+        (RetentionOptions::default(), true),
+        (set_retentions(Retention::Slots(8192)), true),
+        (set_retentions(Retention::Forced(8192)), false),
+    ] {
+        let options = RetentionOptions { share: set_share("0").share, ..options };
+        let store = restart_and_prune(&disk, options, create_update("0"));
+        check_stored(&store, |_| is_kept, |_| is_kept);
+    }
+}
