@@ -12,11 +12,11 @@ A model-labelled review of the code found it. `ChainBuilder::new`, `GenesisOptio
 | --- | --- |
 | The 54 scenarios of `single-machine-scenarios.txt`, four at a time on busy cores | All passed at the first attempt |
 | `signer`, `flapping`, `withholding-builder`, `no-finality`, `inactivity-leak`, `floods/without-finality`, `links/small-join`, `links/hard-join` | All passed |
-| Seeds 200 to 639 of the rotation | No violation |
+| Seeds 200 to 639 and 1,000 to 1,219 of the rotation, 1 of `stall`, and 4 to 24 new seeds of each of 13 other families | No violation |
 | `long-outage` | The start after 4,500 epochs is beyond the trust period, as documented. The simulated operator now passes `--accept-old-checkpoint`, but only while the network has no recent checkpoint |
 | Unit tests that assumed version 1's rules | Rewards stay in a balance only without an owner, subnets follow the committees, evidence travels in the compact form, and checkpoints are served for the trust period |
 | Three tests that depended on their roots | A tie between two branches without votes, a replacement block that equalled the orphan, and a period's best update that came before a stale anchor. Each now sets up what it needs |
 
-The scenarios with 40 or more processes that are not in that list have not run under version 3.
+The other scenarios without `[ledger]` have not run under version 3: `no-finality-memory`, and those with over 40 processes. The planted bugs have not run under it either, so `check-simulator` tries version 1 after a miss.
 
 **Cost.** None in the product. A scenario file without `[ledger]` runs another chain than before; the changelog has the step.
