@@ -14,3 +14,5 @@ A peer that knows of its lag could say so, but the attempt above shows that the 
 Stopping only after such a proof was not built. The node would sign under a fast clock for longer, and in the other case it would again report an old head in place of a wait.
 
 Expected to fail: `only_peer_with_a_slow_clock_does_not_stop_a_current_node`.
+
+Going on is no better than this wait. The node would report the old head of the attempt above, and after an epoch its keys would stop as [isolated](K7-duplicate-signs-before-detection.md), since no timely votes reach it.

@@ -21,3 +21,7 @@ is cut off after its answer.
 
 **Tests.** `node_that_reaches_only_its_signer_keeps_no_other_node_waiting` in the simulator, `node_without_an_answer_gets_nominations_only_on_a_chain_as_good_as_that_of_a_current_one`,
 `signer_forwards_a_bounded_number_of_messages_and_only_for_a_node_that_gets_no_answer`.
+
+## What stays
+
+The wait after the signer has finalized on its isolated node gives no wrong answer. The other nodes cannot go on without those blocks, since their chain lacks finality that the keys' node has reported (P2). Tunnelling the history service would shorten the wait, and was not built.

@@ -2,6 +2,15 @@
 
 A limit, which `docs/promises.md` states. `resumed_snapshot_of_the_memory_equals_an_earlier_partition` gives the node identical inputs in two runs. Once the clock is corrected, the jump sets a fence: `clock_jump_sets_a_fence_although_the_marker_matches`.
 
+A snapshot keeps every answer, nonce and lease that the process had, so it can be taken just before any signature. Only a round trip for each signature and report would differ, with a nonce from outside the snapshot.
+A wait for that breaks two promises: a cut-off node goes on reporting, and a node with a majority finalizes or leaks without any peer.
+
+| Attempt for 0.7.0 | Result |
+| --- | --- |
+| An isolated node [stops signing](K7-duplicate-signs-before-detection.md) | Kept. It ends the signing after an epoch. In a model run, 59 of 77 keys had signed a slashable vote by then |
+| A node with under a quarter of the keys stops after two slots without a peer's status | 5 of 77 keys, so still a loss. It failed 5 of 248 readiness tests, two of them for the promise that a quick restart votes without peers. Not kept |
+| A generation ID of the virtual machine | Not built. The test machine has neither `/dev/vmclock0` nor a PTP clock, and cannot resume a snapshot, so no test could have shown it. It would not cover a process's checkpoint either |
+
 ## Until release 0.5.3
 
 An independent test restored cut-off nodes and set their clocks back by the backup's age. They reported the old chain and false 404s, and validators proposed twice.

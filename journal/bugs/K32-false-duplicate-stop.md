@@ -4,6 +4,13 @@ Closed from chain version 2 on: the answer must depend on a [nonce](../nonce.md)
 simulator's family `replay`. Under version 1, a node without a matching marker counts only votes that arrive by gossip. A peer that replays them gives it the inputs of a start at the earlier time
 (`replay_under_version_1_equals_a_start_at_the_earlier_time`), which is a limit.
 
+**The attempt for 0.7.0** required the nonce under version 1 too. On processes, one of four nodes of release 0.5.3 was upgraded. It had no answer and no peer after 150 slots, against a head after 2 slots without the change.
+That wait breaks the promise that a live network of 0.5.3 upgrades node by node. Release 0.6.0 signs no nonce under version 1 either.
+
+An exception beside such peers is no fix, since a replaying peer can pose as one. An option would have to be set on every node of a mixed network, and removed once the last one is upgraded. At that time the network can schedule version 3, which ends the case.
+
+A new node needs no nonce under any version, so that a join causes no digests. A wiped one without keys on a slow clock can therefore report a replayed chain. Requiring a nonce there was not tried.
+
 ## Until release 0.5.3
 
 The simulator found it, in the seeds of [K71](K71-false-stop-seed.md) and [K72](K72-false-stop-seed.md).

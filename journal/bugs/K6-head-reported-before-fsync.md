@@ -19,3 +19,7 @@ Test: `first_head_is_not_older_after_every_node_has_lost_its_unsynced_last_block
 
 The first fix (7c8d43e) synced each block, and held snapshots and events back until then. It passed the reproduction, and broke two promises on a slow disk: see [F104](F104-slow-fsync-separates-heads.md). It was undone.
 In the rerun, no first head was older than the last in 12 power losses of all nodes.
+
+## Why the rest stays
+
+An empty head that no disk has synced can still be orphaned. No promise makes an unfinalized head last, and the first head after the power loss is no older. Syncing first was built, and broke P5 on a slow disk, as above.

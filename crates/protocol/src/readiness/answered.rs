@@ -77,6 +77,9 @@ impl ReadinessMachine {
             let head_slot = if self.is_new_node { 0 } else { slot };
             let finalized_epoch = get_max_finalized_epoch(slot);
             self.record.commit_fence(ReportFence { head_slot, finalized_epoch })?;
+        } else if copy_risk == CopyRisk::Reports {
+            let finalized_epoch = get_max_finalized_epoch(last_lost_slot.unwrap_or(0));
+            self.record.commit_fence(ReportFence { head_slot: 0, finalized_epoch })?;
         }
         // A head is reported before its block is durable, and the votes that make it full are not stored at all.
         let may_lack_votes = (head.slot, head.payload_status) == (start_slot, PayloadStatus::Empty)
@@ -96,7 +99,7 @@ impl ReadinessMachine {
                 needs_fence,
                 has_unrecorded_vote,
                 may_have_original,
-                needs_slot_fence: copy_risk == CopyRisk::Slots,
+                needs_slot_fence: matches!(copy_risk, CopyRisk::Slots | CopyRisk::Reports),
                 first_missed_slot: last_current.map(|last| last.slot),
                 answer_slot: self.get_clock_slot(chain),
             },

@@ -58,7 +58,9 @@ pub enum CopyRisk {
     None,
     /// It can have signed in the slots of the stop, on a fork that the node does not know.
     Slots,
-    /// It can also have used a higher source, and reported higher finality.
+    /// It can also have reported higher finality.
+    Reports,
+    /// It can also have used a higher source.
     Sources,
 }
 
@@ -94,7 +96,7 @@ pub struct Wait {
     /// Whether `is_data_old` held at the start.
     was_data_old: bool,
     copy_risk: CopyRisk,
-    /// Since when the answer has lacked only the validators of `confirms_marker`.
+    /// Since when the answer has lacked only the validators of `find_copy_risk`.
     majority_time: Option<Timestamp>,
     /// The number of own keys in `evidence`. A deposit's key gets its index once the chain lists it.
     own_key_count: Option<usize>,
@@ -166,10 +168,10 @@ impl Wait {
         self.copy_risk
     }
 
-    /// Returns whether a copy of the node can have no higher source than its chain. Any justification that the copy has
+    /// Returns what a copy of the node can have done beyond the node's chain. Any justification that the copy has
     /// seen needs a member of each other third of the stake. A node that is only returning can lack it just as this one.
-    fn confirms_marker(&self, chain: &Chain, keys: &SlashingProtection) -> bool {
-        let Some(last) = self.last_current else { return true };
+    fn find_copy_risk(&self, chain: &Chain, keys: &SlashingProtection) -> CopyRisk {
+        let Some(last) = self.last_current else { return CopyRisk::Slots };
         let stake = self.get_stake();
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
         let seat_count = count_running_seats(iter_seat_counts(chain), last, self.start_slot);
@@ -186,17 +188,28 @@ impl Wait {
                 && stake.total - foreign.total + running_stake > stake.total / 3
                 && find_supermajority_slot(iter_seat_counts(chain), first_slot).is_none()
         };
-        !allows_higher_source(false)
-            || foreign.total == 0
+        let is_confirmed = foreign.total == 0
             || running_stake > threshold
             || (stake.is_quorum() && foreign.seen > threshold)
-            || (!allows_higher_source(true) && was_stalled())
+            || (!allows_higher_source(true) && was_stalled());
+        let max_finalized_epoch = get_max_finalized_epoch(self.start_slot + MAX_CLOCK_LEAD_SLOTS);
+        if is_confirmed {
+            CopyRisk::Slots
+        } else if allows_higher_source(false) {
+            CopyRisk::Sources
+        } else if predict_finalized_epoch(chain, self.start_slot) < max_finalized_epoch {
+            CopyRisk::Reports
+        } else {
+            CopyRisk::Slots
+        }
     }
 
     /// Returns whether a node with a majority's signatures still waits for those that confirm its expired marker.
     fn awaits_confirmation(&mut self, chain: &Chain, inputs: &WaitInputs) -> bool {
-        if self.copy_risk < CopyRisk::Sources || self.confirms_marker(chain, inputs.keys) {
-            self.copy_risk = self.copy_risk.min(CopyRisk::Slots);
+        if self.copy_risk > CopyRisk::Slots {
+            self.copy_risk = self.copy_risk.min(self.find_copy_risk(chain, inputs.keys));
+        }
+        if self.copy_risk <= CopyRisk::Slots {
             return false;
         }
         let (config, now) = (chain.get_config(), inputs.clocks.system_time);

@@ -223,7 +223,7 @@ fn crash_between_the_fences_of_the_node_and_its_keys_hides_no_clock_jump() {
     network.run_slots(140);
     network.stop_node(1);
     // Without the jump, a pause that ends in its epoch would set no bound on sources.
-    network.run_slots(60);
+    network.run_slots(92);
     network.hosts[0].is_paused = true;
     network.run_slots(10);
     (network.hosts[0].is_paused, network.hosts[0].boot_offset_slots) = (false, -10);

@@ -189,3 +189,25 @@ fn original_with_a_third_takes_no_stall_that_a_partition_has_just_begun_for_that
     network.run_slots(40);
     assert_silent(&network, 0, "fence");
 }
+
+/// Host 2 justifies epoch 4, and so finalizes epoch 3, with the votes that host 0 has cast before the partition.
+#[test]
+fn original_that_returns_in_the_epoch_of_its_stop_reports_no_lower_finality_than_its_copy() {
+    let mut network = Network::new(&[35, 17, 48, 0]);
+    network.run_slots(140);
+    network.hosts[0].side = 1;
+    network.run_slots(8);
+    network.stop_node(1);
+    network.hosts[1].side = 1;
+    network.run_slots(14);
+    assert_eq!(get_finalized_epoch(&network, 0), 2);
+    move_host(&mut network, 0, 3);
+    network.run_slots(14);
+    assert_eq!(get_finalized_epoch(&network, 3), 3);
+    stop_copy(&mut network, 0, 3);
+    (0..2).for_each(|index| network.start_node(index));
+    network.run_slots(12);
+    assert_silent(&network, 0, "fence");
+    network.run_slots(12);
+    assert!(has_voted(&network, 0));
+}
