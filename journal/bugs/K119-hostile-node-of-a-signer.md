@@ -6,9 +6,10 @@ One recorded handshake lets an attacker test guesses of the token, and any 32 by
 
 A hostile node also got sync votes for any block, by asking first. Light clients believe those without the block, and they are not slashable.
 
-**Fix.** A sync vote is signed once half of the current nodes have sent an equal request. Test: `one_hostile_node_gets_no_sync_vote_for_a_block_that_the_others_lack`.
+**Fix.** A sync vote is signed once half of the current nodes have sent an equal request. A node that is isolated or has no peers says so, and does not count; a hostile node can thus exclude only itself. Without that, two such nodes left 23 of 108 blocks with two thirds of the seats in an independent model-run test, against 80.
+Tests: `two_nodes_that_are_cut_off_neither_delay_nor_choose_a_sync_vote`, `one_hostile_node_gets_no_sync_vote_for_a_block_that_the_others_lack`.
 
-**Cost.** Of three nodes, the vote waits for the second. If two are paused it is up to two slots late, and if two are cut off it names their old head until their tunnels open.
+**Cost.** Of three nodes, the vote waits for the second. If two are paused it is up to two slots late. Two that are cut off together, beside a quarter of the stake, get it for their own head.
 
 **The limit.** A hostile node can still ask first for a block, a committee vote or a PTC vote, none of which is then slashable. Honest nodes build different blocks, and one that alone has peers equals a hostile one. Waiting for a second node would break the promise that a signer works while any node does.
 With one shared token, the signer cannot tell one node from several, which is why the manual gives each its own.

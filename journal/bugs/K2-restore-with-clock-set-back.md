@@ -7,7 +7,7 @@ A wait for that breaks two promises: a cut-off node goes on reporting, and a nod
 
 | Attempt for 0.7.0 | Result |
 | --- | --- |
-| An isolated node [stops signing](K7-duplicate-signs-before-detection.md) | Kept. It ends the signing after an epoch. In a model run, 59 of 77 keys had signed a slashable vote by then |
+| An isolated node [stops signing](K7-duplicate-signs-before-detection.md) | Kept. It ends the signing after an epoch. In the readiness tests' network, 59 of 77 keys still signed a slashable vote |
 | A node with under a quarter of the keys stops after two slots without a peer's status | 5 of 77 keys, so still a loss. It failed 5 of 248 readiness tests, two of them for the promise that a quick restart votes without peers. Not kept |
 | A generation ID of the virtual machine | Not built. The test machine has neither `/dev/vmclock0` nor a PTP clock, and cannot resume a snapshot, so no test could have shown it. It would not cover a process's checkpoint either |
 

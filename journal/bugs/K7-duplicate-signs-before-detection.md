@@ -10,16 +10,20 @@ Fixed for the usual case, in which a machine is cut off and its operator starts 
 The copy's wait ends if no block since its start has two thirds of the sync seats, because the network then needs its stake. It is skipped for a restore in place, and `keys accept-copy` ends it.
 An import needs no wait of its own: the export has stopped the source, or it has no recent history and waits already.
 
-**Cost.** A moved or restored directory loses two more epochs of rewards. An isolated side builds no fork after an epoch, and loses four slots after the heal. A network that has lost three quarters of its stake makes no blocks without `--waive-evidence`; it could not finalize or leak before either.
+**Cost.** A moved or restored directory loses two more epochs of rewards. An isolated side builds no fork after an epoch, and loses four slots after the heal. If such a node restarts, it reports nothing until then. A network that has lost three quarters of its stake makes no blocks without `--waive-evidence`. It could not finalize before either. Under chain versions 1 and 2 its absent stake did leak, which now needs that option, also after an upgrade that lowers `majority_percent`.
 
 | Option | Result |
 | --- | --- |
 | The isolated node gives up its answer | On paper: it would report no head, and miss P5 by the time of a new answer |
 | Revoke the permit meanwhile | On paper: a new permit observes stopped duplicates again, and would release them |
 | Any recent marker at the path skips the wait | My first version. A standby that runs as a follower has one. The marker must now be that of a signing record in use |
+| Count the isolation from the last answer | In the first fix. An independent model-run test was slashed after a quick restart, which is an answer without evidence. It now counts from the last block with a quarter of the sync seats |
+| A copy's own marker proves a restore in place | In the first fix. That test was slashed after a `touch` of a waiting copy. One bit of the record's ID now marks such a marker |
+| All of a signer's nodes confirm a duplicate | In the first fix. In that test one node healed and signed, while two that were cut off outvoted its evidence. Those now report that, and do not count |
+| The estimate alone decides | In the first fix. Its noise stopped one of four equal nodes in the check `interrupted_catch_up_freezes_head`. A node whose own keys have two ninths of the stake now never stops, so the fix is reliable up to a fifth |
 | Stop below a third, or below half | Not built. A side of that size is no longer one machine, and the estimate's noise would stop honest networks near the threshold |
 
-**Tests.** `copy_signs_only_after_its_cut_off_original_has_stopped`, `copy_that_the_network_needs_for_finality_signs_from_the_next_epoch`, `isolated_sides_resume_signing_on_presence_after_a_heal`, `a_copied_record_waits_for_its_original_while_the_network_finalizes_without_it`.
+**Tests.** `copy_signs_only_after_its_cut_off_original_has_stopped`, `copy_that_the_network_needs_for_finality_signs_from_the_next_epoch`, `isolated_sides_resume_signing_on_presence_after_a_heal`, `restarts_do_not_prolong_the_signing_of_an_isolated_node`, `copy_that_replaces_a_waiting_copy_waits_too`, `one_node_that_is_connected_again_shows_a_duplicate_…`, `a_copied_record_waits_for_its_original_while_the_network_finalizes_without_it`.
 
 **What stays.**
 

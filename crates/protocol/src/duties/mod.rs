@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use cassowary_state::{BeaconState, BlockError, StateError};
 use cassowary_storage::{DiskJob, KeysError, SlashingProtection, StorageError};
-use cassowary_types::p2p::{NetworkCommand, Topic};
+use cassowary_types::p2p::{NetworkCommand, PeerId, Topic};
 use cassowary_types::{
     Encode, Head, NetworkConfig, PayloadStatus, SignatureScheme, Slot, Timestamp, ValidatorIndex,
     get_epoch,
@@ -140,6 +140,13 @@ impl Duties {
 
     pub(crate) fn get_tunnel_mut(&mut self) -> Option<&mut Tunnel> {
         self.signer.remote.as_mut().map(|remote| &mut remote.tunnel)
+    }
+
+    /// Tells a separate signer whether the node is cut off, given all its `peers` and `ReadinessMachine::lacks_votes`.
+    pub fn set_connectivity(&mut self, mut peers: impl Iterator<Item = PeerId>, lacks_votes: bool) {
+        if let Some(remote) = &mut self.signer.remote {
+            remote.is_cut_off = lacks_votes || peers.all(|peer| remote.tunnel.has_peer(peer));
+        }
     }
 
     pub fn handle_signer_event(&mut self, event: SignerEvent, now: Timestamp) {

@@ -418,6 +418,8 @@ impl Node {
         self.readiness.record.raise_finality_floor(chain.get_finalized())?;
         self.duties.enable(permit, chain)?;
         self.duties.is_suspended = self.readiness.is_signing_suspended(chain);
+        let peers = self.vote_queue.accepted_counts.keys().copied();
+        self.duties.set_connectivity(peers, self.readiness.lacks_votes());
         // A time before genesis can be a slow clock's, so it clears no suspicion.
         if has_passed_genesis || evidence.is_accepted {
             self.duties.end_fences(evidence);

@@ -12,7 +12,7 @@ use super::limits::{
     ISOLATION_SLOTS, MAX_BLOCK_GAP_SLOTS, get_max_clock_offset_slots, get_recent_slot_count,
 };
 use super::majority::RecentMajority;
-use super::restart::{find_base_root, find_supermajority_slot};
+use super::restart::{find_base_root, find_last_contact_slot, find_supermajority_slot};
 use super::wait::CopyRisk;
 use super::{Phase, Readiness, ReadinessMachine, WaitReason};
 use crate::chain::Chain;
@@ -30,8 +30,10 @@ pub struct Answered {
     quorum: Quorum,
     /// Set while `ReadinessMachine::has_other_rules` or `lacks_votes`.
     pub majority: Option<RecentMajority>,
-    /// Whether `recent_votes` have under a quarter of the stake.
-    lacks_votes: bool,
+    /// Whether `recent_votes` have under a quarter of the stake, and the node's own keys under two ninths.
+    pub lacks_votes: bool,
+    /// The last slot up to the answer in which the node has heard the network.
+    contact_slot: Slot,
     /// The first slot in which the validators sign after an isolation.
     pub resume_slot: Slot,
     /// The last `find_supermajority_slot`, with the clock's slot and the head for which it holds.
@@ -41,11 +43,20 @@ pub struct Answered {
 }
 
 impl Answered {
+    /// Counts the isolation from the chain, after a quick restart, whose answer has no signature of the network.
+    pub fn continue_isolation(&mut self, chain: &Chain, clock_slot: Slot) {
+        self.contact_slot = find_last_contact_slot(chain, clock_slot);
+        if clock_slot >= self.contact_slot + ISOLATION_SLOTS {
+            // The next `measure_participation` is in this slot or the next.
+            (self.lacks_votes, self.resume_slot) = (true, clock_slot + 2);
+        }
+    }
+
     /// Returns for how many slots the node has had neither the votes of a quarter of the stake, nor an answer or other
     /// signatures of a majority.
     pub fn count_isolated_slots(&self, clock_slot: Slot) -> Slot {
         let signed_slot = self.majority.as_ref().and_then(RecentMajority::get_signed_slot);
-        let last_slot = self.permit.answer_slot.max(signed_slot.unwrap_or(0));
+        let last_slot = self.contact_slot.max(signed_slot.unwrap_or(0));
         if self.lacks_votes { clock_slot.saturating_sub(last_slot) } else { 0 }
     }
 }
@@ -108,6 +119,7 @@ impl ReadinessMachine {
             quorum: Quorum::new(start_slot),
             majority: None,
             lacks_votes: false,
+            contact_slot: self.get_clock_slot(chain),
             resume_slot: 0,
             supermajority: Default::default(),
             polled_slot: None,
@@ -258,9 +270,14 @@ impl ReadinessMachine {
         self.clock_drift.voted_slot = self.clock_drift.voted_slot.max(voted_slot);
         let stake = recent_votes.estimate_voting_share();
         let majority_slot = recent_votes.find_majority_slot();
-        phase.lacks_votes = stake.seen < stake.total / 4;
+        let is_below_quarter = stake.seen < stake.total / 4;
+        // The estimate's noise must not stop one of four equal nodes, so the node's own stake counts exactly, with a margin.
+        phase.lacks_votes = is_below_quarter && {
+            let foreign = recent_votes.compute_foreign_share(&importer.chain, keys.get_keys());
+            stake.total - foreign.total < stake.total / 9 * 2
+        };
         let is_isolated =
-            phase.lacks_votes && clock_slot >= phase.permit.answer_slot + ISOLATION_SLOTS;
+            is_below_quarter && clock_slot >= phase.permit.answer_slot + ISOLATION_SLOTS;
         if phase.count_isolated_slots(clock_slot) >= ISOLATION_SLOTS && !self.is_evidence_waived {
             // After a heal, peers first deliver what a copy has signed meanwhile.
             phase.resume_slot = clock_slot + 1 + get_recent_slot_count(importer.chain.get_config());

@@ -210,6 +210,11 @@ impl ReadinessMachine {
         matches!(&self.phase, Phase::Answered(it) if self.get_clock_slot(chain) < it.resume_slot)
     }
 
+    /// Returns whether under a quarter of the stake has voted in the last epoch, as far as the node has seen.
+    pub fn lacks_votes(&self) -> bool {
+        matches!(&self.phase, Phase::Answered(phase) if phase.lacks_votes)
+    }
+
     fn awaits_quorum(&self, keys: &SlashingProtection) -> bool {
         self.signer_quorum_slot.is_some() || awaits_quorum(keys)
     }
@@ -320,7 +325,11 @@ impl ReadinessMachine {
             }
             let slots = wait.get_slots(self.is_launch);
             let losses = (wait.has_lost_data(chain), wait.get_copy_risk());
-            let answered = self.record_answer(chain, keys, slots, losses)?;
+            let is_quick = wait.is_quick();
+            let mut answered = self.record_answer(chain, keys, slots, losses)?;
+            if is_quick && !self.is_evidence_waived {
+                answered.continue_isolation(chain, clock_slot);
+            }
             self.phase = Phase::Answered(answered.into());
             if let Readiness::Waiting { stake: shown_stake, .. } = &mut self.readiness {
                 *shown_stake = stake;

@@ -8,9 +8,10 @@ use cassowary_types::{
     Epoch, Head, NetworkConfig, Root, Slot, Timestamp, get_epoch, get_start_slot,
 };
 
+use super::future_chain::iter_seat_counts;
 use super::limits::{
-    MAX_BLOCK_GAP_SLOTS, MAX_CLOCK_LEAD_SLOTS, MAX_UNSYNCED_SLOTS, get_max_call_gap,
-    get_recent_slot_count,
+    ISOLATION_SLOTS, MAX_BLOCK_GAP_SLOTS, MAX_CLOCK_LEAD_SLOTS, MAX_UNSYNCED_SLOTS,
+    get_max_call_gap, get_recent_slot_count,
 };
 use crate::chain::Chain;
 
@@ -142,6 +143,14 @@ pub fn find_supermajority_slot(
 ) -> Option<Slot> {
     let mut blocks = blocks.into_iter().take_while(|(slot, _)| *slot >= first_slot);
     blocks.find(|(_, seat_count)| 3 * seat_count > 2 * SYNC_COMMITTEE_SIZE).map(|(slot, _)| slot)
+}
+
+/// Returns the slot of the newest block of the last epoch with a quarter of the sync seats, or else the start of that epoch.
+pub fn find_last_contact_slot(chain: &Chain, clock_slot: Slot) -> Slot {
+    let first_slot = clock_slot.saturating_sub(ISOLATION_SLOTS);
+    let mut blocks = iter_seat_counts(chain).take_while(|(slot, _)| *slot > first_slot);
+    let block = blocks.find(|(_, seat_count)| 4 * seat_count >= SYNC_COMMITTEE_SIZE);
+    block.map_or(first_slot, |(slot, _)| slot)
 }
 
 /// Returns the `LastCurrent::base_root` of the head.

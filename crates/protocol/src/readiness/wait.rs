@@ -37,11 +37,6 @@ fn measure_progress(chain: &Chain, start_slot: Slot) -> [Slot; 2] {
     })
 }
 
-/// Returns the stake of `foreign` validators that confirms what a node cannot know by itself.
-fn get_confirmation_stake(stake: StakeShare, foreign: StakeShare) -> u64 {
-    (stake.total / 3).min(foreign.total / 2)
-}
-
 pub struct WaitInputs<'a> {
     pub keys: &'a SlashingProtection,
     pub relay: &'a ChallengeRelay,
@@ -145,6 +140,10 @@ impl Wait {
         }
     }
 
+    pub fn is_quick(&self) -> bool {
+        self.is_quick
+    }
+
     fn has_nonce(&self) -> bool {
         matches!(self.freshness, Freshness::Nonce(_))
     }
@@ -176,7 +175,7 @@ impl Wait {
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
         let seat_count = count_running_seats(iter_seat_counts(chain), last, self.start_slot);
         let running_stake = stake.total / SYNC_COMMITTEE_SIZE as u64 * seat_count as u64;
-        let threshold = get_confirmation_stake(stake, foreign);
+        let threshold = (stake.total / 3).min(foreign.total / 2);
         let allows_higher_source = |was_stalled| {
             self.start_clocks.allows_higher_source(chain.get_config(), last, was_stalled)
         };
@@ -220,7 +219,7 @@ impl Wait {
     }
 
     /// Returns the slot of a peer's later clock, unless the fence does not rest on the node's own, or the signers are a
-    /// quorum with other validators. A network resumes only with a quorum, so a false claim does not delay it.
+    /// quorum that another validator or most peers agree with. A network resumes only with a quorum, so a false claim does not delay it.
     fn find_later_clock_slot(
         &self,
         chain: &Chain,
@@ -230,17 +229,16 @@ impl Wait {
         let (keys, stake) = (inputs.keys, self.get_stake());
         let is_current = inputs.is_record_current && (keys.is_empty() || keys.is_current());
         let clock_slot = chain.get_config().get_slot_at(inputs.clocks.system_time);
-        let slot = sync.find_highest_clock_slot();
-        if slot <= clock_slot + MAX_UNPROVEN_LAG_SLOTS
-            || is_current
-            || inputs.is_new_node
-            || inputs.is_evidence_waived
-        {
+        let is_later = |slot: &Slot| *slot > clock_slot + MAX_UNPROVEN_LAG_SLOTS;
+        let slot = sync.iter_clock_slots().filter(is_later).max()?;
+        if is_current || inputs.is_new_node || inputs.is_evidence_waived {
             return None;
         }
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
-        let is_confirmed =
-            stake.is_quorum() && foreign.seen > get_confirmation_stake(stake, foreign);
+        // A node that is a quorum by itself has no other witness than its peers.
+        let is_minority =
+            2 * sync.iter_clock_slots().filter(is_later).count() < sync.iter_clock_slots().count();
+        let is_confirmed = stake.is_quorum() && (foreign.seen > 0 || is_minority);
         (!is_confirmed).then_some(slot)
     }
 

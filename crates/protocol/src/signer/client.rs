@@ -37,6 +37,8 @@ struct Connection {
 pub(crate) struct SignerClient {
     /// The clock's slot at the node's answer, or `None` while it waits.
     pub answer_slot: Option<Slot>,
+    /// Whether the node is isolated, or has no peer but the signer's other nodes.
+    pub is_cut_off: bool,
     quorum: Option<QuorumReport>,
     connection: Option<Connection>,
     /// As last received. It outlasts the connection, so that the node stays in its subnets.
@@ -231,7 +233,7 @@ impl SignerClient {
             justified_epoch: get_head_justified_epoch(chain),
             head_slot: head.slot,
             is_head_full: head.payload_status == PayloadStatus::Full,
-            has_recent_votes: self.answer_slot.is_some_and(|it| slot > it + 1),
+            has_recent_votes: !self.is_cut_off && self.answer_slot.is_some_and(|it| slot > it + 1),
             recent_blocks: self.recent_blocks.iter().map(|(_, block)| *block).collect(),
             quorum: self.quorum,
         }));

@@ -38,6 +38,10 @@ impl Tunnel {
         self.events.extend(added_peers.copied().map(NetworkEvent::PeerConnected));
     }
 
+    pub fn has_peer(&self, peer: PeerId) -> bool {
+        self.peers.contains_key(&peer)
+    }
+
     fn fail_requests(
         &mut self,
         error: RequestError,

@@ -46,7 +46,7 @@ pub struct NodeReport {
     pub justified_epoch: Epoch,
     pub head_slot: Slot,
     pub is_head_full: bool,
-    /// Whether the node has had its answer for a whole slot, and so holds the votes for its next block.
+    /// Whether the node has had its answer for a whole slot and is not cut off, and so holds the votes for its next block.
     pub has_recent_votes: bool,
     /// The blocks of the head's chain in the last `RANKED_SLOT_COUNT` slots.
     pub recent_blocks: Vec<RecentBlock>,

@@ -170,8 +170,8 @@ impl Sync {
         self.claims.values().any(|claims| claims.get_clock_slot() > last_slot)
     }
 
-    pub fn find_highest_clock_slot(&self) -> Slot {
-        self.claims.values().map(PeerClaims::get_clock_slot).max().unwrap_or(0)
+    pub fn iter_clock_slots(&self) -> impl Iterator<Item = Slot> {
+        self.claims.values().map(PeerClaims::get_clock_slot)
     }
 
     pub fn find_highest_finalized_epoch(&self) -> Epoch {

@@ -150,14 +150,14 @@ pub fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
 /// The last two hosts have no validators. One shares the slow clock of the others, and one has the right time.
 #[test]
 fn restored_majority_on_a_slow_clock_waits_beside_one_peer_with_a_later_clock() {
-    for stake_percentages in [[100, 0, 0, 0, 0], [30, 30, 40, 0, 0]] {
+    for (stake_percentages, restored_count) in [([100, 0, 0, 0, 0], 1), ([30, 30, 40, 0, 0], 2)] {
         let mut network = Network::new(&stake_percentages);
         network.run_slots(10);
         let backups = [0, 1].map(|index| network.create_backup(index));
         network.hosts[3..].iter_mut().for_each(|host| host.side = 1);
         network.run_slots(20);
         network.hosts[3].clock_offset_slots = -20;
-        for (index, backup) in backups.into_iter().enumerate() {
+        for (index, backup) in backups.into_iter().take(restored_count).enumerate() {
             (network.hosts[index].side, network.hosts[index].clock_offset_slots) = (1, -20);
             network.reboot_node(index, backup);
         }
@@ -171,7 +171,7 @@ fn restored_majority_on_a_slow_clock_waits_beside_one_peer_with_a_later_clock() 
 
 #[test]
 fn peer_that_claims_a_later_time_does_not_stop_a_quorum_after_a_power_loss() {
-    let mut network = Network::new(&[35, 35, 30, 0]);
+    let mut network = Network::new(&[50, 20, 30, 0]);
     network.run_slots(140);
     (0..3).for_each(|index| network.stop_node(index));
     network.hosts[3].claimed_clock_slot = Some(9000);

@@ -166,3 +166,27 @@ fn isolated_sides_resume_signing_on_presence_after_a_heal() {
     network.run_slots(110);
     assert!(crate::get_finalized_epoch(&network, 0) > 0);
 }
+
+#[test]
+fn restarts_do_not_prolong_the_signing_of_an_isolated_node() {
+    let mut network = Network::new(&[15, 85]);
+    network.run_slots(10);
+    network.hosts[0].side = 1;
+    for _ in 0..5 {
+        network.run_slots(20);
+        network.start_node(0);
+    }
+    assert!(network.hosts[0].votes.last().unwrap().0.slot <= 48);
+}
+
+#[test]
+fn copy_that_replaces_a_waiting_copy_waits_too() {
+    let mut network = Network::new(&[15, 85, 0]);
+    network.run_slots(120);
+    (network.hosts[0].side, network.hosts[2].keys) = (1, network.hosts[0].keys.clone());
+    for source_index in [0, 2] {
+        network.restore_node(2, network.copy_directories(source_index));
+        network.run_slots(8);
+        assert_eq!(get_reason_name(&network, 2), Some("copied_record"));
+    }
+}

@@ -109,7 +109,7 @@ fn recent_backup_that_hides_a_heal_loses_no_reported_finality_and_no_source() {
 
 #[test]
 fn finality_and_votes_of_another_chain_are_not_delayed() {
-    let mut network = create_partitioned_network(110);
+    let mut network = create_partitioned_network(100);
     network.hosts[0].side = 0;
     network.run_slots(1);
     assert_eq!((get_finalized_epoch(&network, 0), get_highest_source_epoch(&network, 0)), (2, 3));
@@ -231,8 +231,8 @@ fn recent_backup_from_a_fork_with_other_committees_casts_no_vote_in_its_epoch() 
 }
 
 #[test]
-fn quick_restart_reports_and_votes_in_a_partition_of_any_size_and_length() {
-    for (side_size, partition_slots) in [(1, 2), (1, 40), (2, 40)] {
+fn quick_restart_reports_in_any_partition_and_votes_unless_the_node_was_isolated() {
+    for (side_size, partition_slots, is_voting) in [(1, 2, true), (1, 40, false), (2, 40, true)] {
         let mut network = Network::new(&EQUAL_STAKES);
         network.run_slots(130);
         network.hosts[..side_size].iter_mut().for_each(|host| host.side = 1);
@@ -241,7 +241,11 @@ fn quick_restart_reports_and_votes_in_a_partition_of_any_size_and_length() {
         network.run_slots(3);
         assert!(["current", "new_block"].contains(&network.get_state_name(0)));
         network.run_slots(32);
-        assert!(has_voted(&network, 0) && get_first_report(&network, 0).0 >= 130 + partition_slots);
+        assert_eq!(has_voted(&network, 0), is_voting);
+        // Only a new block ends the wait, and an isolated node proposes none.
+        network.hosts[0].side = u8::from(is_voting);
+        network.run_slots(2);
+        assert!(get_first_report(&network, 0).0 >= 130 + partition_slots);
     }
 }
 

@@ -10,6 +10,9 @@ use super::machine::Machine;
 use super::marker::{LastCurrent, Marker, MarkerFile};
 use crate::{Disk, DiskJob, JobQueue, StorageError};
 
+/// Set in the ID of a record whose last fence has begun a wait for its original. A marker has no other free field.
+const COPY_ID_BIT: u128 = 1;
+
 /// What a start knows about rollbacks of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordTrust {
@@ -41,8 +44,10 @@ pub struct RecordStore<Record> {
     pub last_current: Option<LastCurrent>,
     /// Whether `open` found a record or a marker.
     pub has_run: bool,
-    /// Whether the marker contradicts the record, and names one that was written again after its creation.
+    /// Whether the marker contradicts the record, and names one that was written again after its creation and is no copy.
     pub has_replaced_record: bool,
+    /// Whether the next `commit_as_current` sets `COPY_ID_BIT`.
+    pub awaits_original: bool,
     /// Holds the directory lock.
     pub directory: Option<Arc<dyn Disk>>,
     record_id: u128,
@@ -92,7 +97,9 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
             last_current: marker.and_then(|marker| marker.last_current),
             has_run,
             has_replaced_record: trust == RecordTrust::Suspect
-                && marker.is_some_and(|marker| marker.sequence_number > 0),
+                && marker
+                    .is_some_and(|it| it.sequence_number > 0 && it.record_id & COPY_ID_BIT == 0),
+            awaits_original: false,
             directory: None,
             record_id,
             next_sequence_number: sequence_number.map_or(0, |number| number.saturating_add(1)),
@@ -129,7 +136,8 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
     pub fn commit_as_current(&mut self) -> Result<(), StorageError> {
         self.trust = RecordTrust::Unverified;
         self.marker_file.write_marker(None)?;
-        (self.record_id, self.is_dirty) = (rand::random(), true);
+        self.record_id = rand::random::<u128>() & !COPY_ID_BIT | u128::from(self.awaits_original);
+        self.is_dirty = true;
         self.commit_record()?;
         self.trust = RecordTrust::Current;
         self.write_marker()

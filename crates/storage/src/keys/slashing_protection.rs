@@ -259,6 +259,12 @@ impl SlashingProtection {
         self.store.has_replaced_record
     }
 
+    /// Makes the next fence state whether the keys wait for their original, so that `has_replaced_record` is false for a
+    /// record that replaces this one.
+    pub fn set_awaits_original(&mut self, awaits_original: bool) {
+        self.store.awaits_original = awaits_original;
+    }
+
     /// Returns whether the key of `index` is active, and its record covers no vote with the target `epoch`.
     pub fn lacks_vote(&self, index: ValidatorIndex, epoch: Epoch) -> bool {
         self.get_vote_bounds(index)

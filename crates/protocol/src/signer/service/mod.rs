@@ -134,7 +134,22 @@ impl SignerService {
                 NodeMessage::Report(mut report) => {
                     report.recent_blocks.truncate(2 * RANKED_SLOT_COUNT as usize);
                     report.recent_blocks.shrink_to_fit();
+                    let is_reconnected =
+                        report.has_recent_votes && !session.report.has_recent_votes;
                     (session.report, session.report_time) = (report, Some(now));
+                    // The nodes that are still cut off cannot confirm what this one has just received.
+                    if is_reconnected {
+                        let seen =
+                            session.seen_signers.iter().map(|(&(slot, message), signers)| {
+                                SeenSignature {
+                                    slot,
+                                    message,
+                                    signers: signers.iter().copied().collect(),
+                                }
+                            });
+                        let seen = seen.collect();
+                        self.observe_signatures(session_id, seen, now);
+                    }
                 }
                 NodeMessage::Request(request) => self.add_request(session_id, request, now),
                 NodeMessage::Tunnel(message) => self.forward_message(session_id, message, now),
@@ -152,7 +167,7 @@ impl SignerService {
         Ok(())
     }
 
-    /// Passes on the signatures that half of the nodes have seen. A false one would stop its key.
+    /// Passes on the signatures that half of the connected nodes have seen. A false one would stop its key.
     fn observe_signatures(
         &mut self,
         session_id: SessionId,
@@ -178,7 +193,7 @@ impl SignerService {
             if session.seen_signers.len() > MAX_SEEN_MESSAGE_COUNT {
                 session.seen_signers.pop_first();
             }
-            let voters = Voters::select(&self.sessions, &self.config, now);
+            let voters = Voters::select(&self.sessions, &self.config, now).select_connected();
             signers.retain(|index| {
                 voters.is_confirmed(|it| {
                     it.seen_signers.get(&key).is_some_and(|it| it.contains(index))

@@ -200,7 +200,8 @@ impl SignerService {
             let has_requested = |session: &Session| {
                 sync_requests.iter().any(|it| it.0 == session.identity && it.1 == *request)
             };
-            return (!voters.is_confirmed(has_requested)).then_some("unconfirmed_block");
+            return (!voters.select_connected().is_confirmed(has_requested))
+                .then_some("unconfirmed_block");
         }
         // Presence vouches only for a chain, and it is what a node without its answer lacks.
         let get_rank = |report: &NodeReport| match duty.needs_permit() {

@@ -125,6 +125,14 @@ impl<'a> Voters<'a> {
         Self(voters)
     }
 
+    /// Leaves out the nodes that say that they see no votes, unless all do. A node can exclude only itself.
+    pub fn select_connected(mut self) -> Self {
+        if self.0.iter().any(|session| session.report.has_recent_votes) {
+            self.0.retain(|session| session.report.has_recent_votes);
+        }
+        self
+    }
+
     pub fn iter_sessions(&self) -> impl Iterator<Item = &'a Session> {
         self.0.iter().copied()
     }

@@ -177,3 +177,25 @@ fn a_copied_record_waits_for_its_original_while_the_network_finalizes_without_it
         assert_eq!(harness.get_reason_name().filter(|it| *it != "pending_deposit"), expected);
     }
 }
+
+#[test]
+fn two_nodes_that_are_cut_off_neither_delay_nor_choose_a_sync_vote() {
+    let mut harness = Harness::new(3);
+    harness.reports[0] = Some(NodeReport { has_recent_votes: true, ..create_report(9) });
+    harness.run_until(SLOT, 4);
+    (1..3).for_each(|node| assert_eq!(harness.exchange(node, request_sync_vote(2)), []));
+    assert_eq!(harness.exchange(0, request_sync_vote(1)).len(), 1);
+}
+
+#[test]
+fn one_node_that_is_connected_again_shows_a_duplicate_beside_two_that_are_cut_off() {
+    let mut harness = Harness::new(3);
+    harness.run_until(SLOT + 8, 0);
+    let (slot, message) = (SLOT + 8, DutyMessage::Vote(create_data(SLOT + 8, 9, 2)));
+    let seen = vec![SeenSignature { slot, message, signers: vec![0] }];
+    harness.exchange(0, NodeMessage::Signatures(seen));
+    assert_ne!(harness.get_reason_name(), Some("duplicate_keys"));
+    harness.reports[0] = Some(NodeReport { has_recent_votes: true, ..create_report(9) });
+    harness.run_step();
+    assert_eq!(harness.get_reason_name(), Some("duplicate_keys"));
+}
