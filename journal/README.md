@@ -672,9 +672,11 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F950](bugs/F950-start-states-stay-in-memory.md): A node never freed the states of its start
 - [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (open)
 - [F1000](bugs/F1000-new-stall-confirms-a-marker.md): An original took its own stall for the network's (fixed)
+- [F1001](bugs/F1001-same-epoch-marker-skips-the-report-fence.md): An original reported lower finality than its copy in the same epoch (fixed)
 - [F1040](bugs/F1040-removed-nonce-repeats-another-input.md): The remedy for a restored directory repeated the messages of another input (fixed)
 - [F1041](bugs/F1041-set-owner-before-the-upgrade.md): `set-owner` before an upgrade called the keys unregistered (fixed)
 - [F1042](bugs/F1042-beacon-api-differences.md): Three differences from the Beacon API (documented)
+- [K117](bugs/K117-fence-in-a-stall.md): Rebooted nodes wait for as long as finality stalls
 - [K118](bugs/K118-two-cut-off-nodes.md): Two cut-off nodes stopped a signer's votes
 - [K114](bugs/K114-balance-beyond-the-trust-period.md): `wallet balance` answered from an expired root (fixed)
 - [K119](bugs/K119-hostile-node-of-a-signer.md): A signer's token and its hostile nodes
