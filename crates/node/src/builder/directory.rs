@@ -33,6 +33,9 @@ pub struct DirectoryState {
     /// It ends at `Slot::MAX` until a search has narrowed it.
     #[serde(default)]
     pub(super) earlier_slots: Option<Range<Slot>>,
+    /// `nonce` is the input's own, and no longer that of the nonce's file, so this state must not be saved.
+    #[serde(skip)]
+    pub(super) is_nonce_removed: bool,
     /// The highest `Progress::checked_slot` of the other inputs.
     #[serde(skip)]
     pub(super) checked_slot: Slot,
@@ -140,7 +143,9 @@ impl DirectoryState {
         let begun_input = files
             .get(own_path)
             .filter(|it| !it.is_new() && vouched_slot <= it.get_last_known_slot());
-        state.nonce = begun_input.and_then(|it| it.nonce).unwrap_or(state.nonce);
+        if let Some(nonce) = begun_input.and_then(|it| it.nonce).filter(|it| *it != state.nonce) {
+            (state.nonce, state.is_nonce_removed) = (nonce, true);
+        }
         let nonce = Some(state.nonce);
         let files = Vec::from_iter(files.iter().filter(|(_, it)| it.nonce == nonce));
         let save_count = files.iter().map(|(_, it)| it.save_count).fold(0, u64::saturating_add);

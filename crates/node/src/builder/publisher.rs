@@ -324,7 +324,8 @@ async fn publish_input(
     let trusted_roots = Some(trusted_roots);
     let driver =
         Driver { signer: signer.into(), policy, source: spool.clone(), nodes, trusted_roots };
-    let is_new_input = progress.is_new();
+    // A completed input with the same first item says nothing about the runs of other directories.
+    let is_new_input = progress.offered_count == 0;
     let ((headers, proven_headers), searched_directory) =
         (watch::channel(Default::default()), directory.clone());
     let published_input = PublishedInput { progress, directory };
@@ -332,7 +333,9 @@ async fn publish_input(
     let read_input = async {
         if is_new_input {
             let slots = searched_directory.earlier_slots.clone().unwrap_or(0..Slot::MAX);
-            let narrows_slots = slots.end == Slot::MAX && first_slot <= slots.start;
+            let narrows_slots = slots.end == Slot::MAX
+                && first_slot <= slots.start
+                && !searched_directory.is_nonce_removed;
             let (input_start, slots) =
                 (InputStart::new(first_item, is_packed), slots.start.max(first_slot)..slots.end);
             let search = Search::new(

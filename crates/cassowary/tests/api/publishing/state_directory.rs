@@ -82,6 +82,17 @@ async fn lost_directory_refuses_an_earlier_input_also_after_a_new_one() {
 }
 
 #[tokio::test]
+async fn lost_directory_refuses_an_earlier_input_after_another_with_its_first_message() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["header", "a", "b"]);
+    network.kill_builder_after(&lines, 2).await;
+    std::fs::remove_dir_all(network.get_path("key.json.state")).unwrap();
+    let mut command = network.create_command(&[network.get_url()], &["header", "x"]);
+    command.arg(format!("--first-slot={}", network.included[1].0 + 1));
+    network.expect_success(command.spawn().unwrap(), &["header", "a", "header", "x"]).await;
+    network.expect_refusal(&lines, "with the start of the input").await;
+}
+
+#[tokio::test]
 async fn lost_directory_refuses_an_earlier_stream_and_publishes_another() {
     let mut network = TestNetwork::start(SLOT_MS).await;
     for (line, expected_code, expected_count) in [("a", 0, 1), ("a", 1, 1), ("b", 0, 2)] {
