@@ -666,11 +666,11 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F910](bugs/F910-started-holder-refuses-checkpoints.md): A holder that had just started refused checkpoints (fixed)
 - [F920](bugs/F920-forwarded-block-of-a-later-version.md): A proposer could make peers of an earlier release ban honest nodes
 - [F921](bugs/F921-block-has-an-old-digest.md): A flood of nonces could cost a starting node one more block
-- [F930](bugs/F930-overestimated-uplinks-delay-fast-nodes.md): Relays that overestimate their uplinks delay a fast node by slots (open)
+- [F930](bugs/F930-overestimated-uplinks-delay-fast-nodes.md): Relays that overestimate their uplinks delayed a fast node by slots (fixed)
 - [F940](bugs/F940-repair-waits-for-a-drained-queue.md): A repair waited for a queue that had drained (fixed)
 - [F941](bugs/F941-ciphertext-delays-the-earlier-payload.md): A ciphertext delayed the earlier payload behind a slow downlink (fixed in part)
 - [F950](bugs/F950-start-states-stay-in-memory.md): A node never freed the states of its start
-- [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (open)
+- [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (likely cause fixed)
 - [F1000](bugs/F1000-new-stall-confirms-a-marker.md): An original took its own stall for the network's (fixed)
 - [F1001](bugs/F1001-same-epoch-marker-skips-the-report-fence.md): An original reported lower finality than its copy in the same epoch (fixed)
 - [F1040](bugs/F1040-removed-nonce-repeats-another-input.md): The remedy for a restored directory repeated the messages of another input (fixed)
@@ -683,3 +683,12 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F1080](bugs/F1080-tests-ran-chain-version-1.md): Most tests ran chain version 1, which `genesis` does not create (fixed)
 - [F1081](bugs/F1081-ledger-arithmetic-wraps.md): A release build let the ledger's arithmetic wrap (fixed)
 - [K137](bugs/K137-changed-limits-of-tests.md): Tests that were weakened, or changed without a review (fixed)
+- [F1050](bugs/F1050-removed-nonce-repeats-an-input-of-0-6-0.md): The remedy for a restored directory repeated an input of 0.6.0
+- [F1051](bugs/F1051-version-1-clients-halt-in-a-stall.md): Light clients and new publishers halted in a stall after a genesis of version 1
+- [F1052](bugs/F1052-packed-publisher-waits-for-deleted-payloads.md): A packed publisher waited for ever for a deleted payload
+- [F1053](bugs/F1053-lost-directory-and-a-shared-first-message.md): A lost directory repeated an input after another with its first message
+- [F960](bugs/F960-waiting-deposits-fill-the-pool.md): Deposits that waited for a full queue kept transfers out of the pool (fixed)
+- [F961](bugs/F961-keystore-exceeds-the-memory-limit.md): The memory limit left out a keystore's decryption (fixed in the limit)
+- [F962](bugs/F962-join-after-an-outage.md): A join after an outage waited 20 s for its span (fixed)
+- [F963](bugs/F963-key-list-exceeds-the-memory-limit.md): Listing many keys exceeded the memory limit (fixed)
+- [K112 to K141](bugs/K112-K141-other-records.md): Cases from the records of release 0.6.0 that have no entry of their own
