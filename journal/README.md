@@ -687,6 +687,7 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F1051](bugs/F1051-version-1-clients-halt-in-a-stall.md): Light clients and new publishers halted in a stall after a genesis of version 1
 - [F1052](bugs/F1052-packed-publisher-waits-for-deleted-payloads.md): A packed publisher waited for ever for a deleted payload
 - [F1053](bugs/F1053-lost-directory-and-a-shared-first-message.md): A lost directory repeated an input after another with its first message
+- [F1054, F1055](bugs/F1054-restored-backup-repeats-payloads-of-0-6-0.md): A restored directory repeated the messages that 0.6.0 published after the backup (fixed; open for some backups of 0.5.3)
 - [F960](bugs/F960-waiting-deposits-fill-the-pool.md): Deposits that waited for a full queue kept transfers out of the pool (fixed)
 - [F961](bugs/F961-keystore-exceeds-the-memory-limit.md): The memory limit left out a keystore's decryption (fixed in the limit)
 - [F962](bugs/F962-join-after-an-outage.md): A join after an outage waited 20 s for its span (fixed)

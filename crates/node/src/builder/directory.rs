@@ -13,7 +13,7 @@ use cassowary_types::hash::hash_parts;
 use cassowary_types::{Root, Slot, read_system_time};
 use serde::{Deserialize, Serialize};
 
-use super::progress::BidNonce;
+use super::progress::{BidNonce, UpgradeCheck};
 use super::trusted_root::TrustedRoots;
 use super::{PayloadSigner, Progress};
 use crate::state_file::{read_state_file, write_state_file};
@@ -134,7 +134,17 @@ impl DirectoryState {
             Some(stream_id) => (BidNonce::new(stream_id), proven_slot.min(state.first_slot)),
             None => (state.nonce, state.first_slot),
         };
+        let records = files.values().flat_map(|it| it.bids.values());
+        let recorded_bids = BTreeSet::from_iter(records.flat_map(BTreeMap::keys).copied());
         for (path, progress) in files.iter_mut().filter(|(_, it)| lacks_nonce(it)) {
+            // Release 0.5.3 stores no root, but has settled no slot from its oldest open bid on.
+            progress.upgrade_check = (Some(proven_slot).filter(|it| *it > 0))
+                .or(progress.bids.keys().next().copied())
+                .filter(|_| progress.offered_count > 0)
+                .map(|first_slot| UpgradeCheck {
+                    first_slot,
+                    recorded_bids: recorded_bids.clone(),
+                });
             // A `checked_slot` of 0 means that none is known, and slot 0 has no payload.
             (progress.nonce, progress.checked_slot) = (Some(nonce), first_slot.max(1));
             write_state_file(path, PROGRESS_FORMAT_VERSION, progress)?;

@@ -43,6 +43,8 @@ pub(super) enum InputStart {
     Single(Root),
     /// The first piece of its stream.
     Packed(Bytes),
+    /// Any payload of the key matches.
+    Any,
 }
 
 impl InputStart {
@@ -235,6 +237,7 @@ impl Search {
         let slots = self.payload_slots.get_or_insert(bid.slot..bid.slot);
         *slots = slots.start.min(bid.slot)..slots.end.max(bid.slot + 1);
         let is_start = match &self.input_start {
+            InputStart::Any => true,
             InputStart::Single(root) => {
                 let fields = [bid.parent_payload_hash, bid.slot.tree_hash_root(), *root];
                 merkleize(&fields, 2) == bid.payload_hash

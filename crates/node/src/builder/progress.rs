@@ -4,7 +4,7 @@
 //! recorded with their range. Only a revealed payload can be included, and a reveal waits until its
 //! record is durable, so the records cover every bid that the count of a branch depends on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cassowary_types::hash::hash_parts;
 use cassowary_types::{ExecutionPayloadBid, Gwei, Root, Slot, TreeHash};
@@ -103,6 +103,15 @@ impl BidRecord {
     }
 }
 
+/// The bids of a release up to 0.6.0 lack the directory's nonce, so any included payload of the key from
+/// `first_slot` on that is not among `recorded_bids` can be one that the input has lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct UpgradeCheck {
+    pub first_slot: Slot,
+    /// Those of all inputs at the upgrade, since settlement removes them from `Progress::bids`.
+    pub recorded_bids: BTreeSet<Root>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     /// A network that is launched again from the same genesis state differs only in this.
@@ -124,6 +133,9 @@ pub struct Progress {
     /// until a slot has been checked.
     #[serde(default)]
     pub(super) checked_slot: Slot,
+    /// The search that has to pass before an input that a release up to 0.6.0 has begun gets a bid.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) upgrade_check: Option<UpgradeCheck>,
     /// The saves of this file.
     #[serde(default)]
     pub(super) save_count: u64,

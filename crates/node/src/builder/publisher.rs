@@ -6,6 +6,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cassowary_api::client::ApiClient;
@@ -77,6 +78,13 @@ pub enum PublishError {
          as --first-slot, but only if no payload from slot {slot} on is of it"
     )]
     RestoredDirectory { slot: Slot, nonce_path: PathBuf },
+    #[error(
+        "slot {0} includes a payload of this key, of which this state directory of an earlier \
+         release has no record, so it can be an older backup; restore the newest one, or, only if no \
+         payload from slot {0} on is of this input, as when another directory shares the key, pass a \
+         --first-slot after the current slot"
+    )]
+    UnrecordedPayloadAtUpgrade(Slot),
     #[error(
         "slot {0} includes this key's payload with the start of the input, from a run that the state \
          directory does not know; give that run's --state-dir, or pass a --first-slot after that run \
@@ -312,8 +320,13 @@ async fn publish_input(
     let (status_sender, status) = watch::channel(InputStatus::default());
     let (offered_sender, offered_count) = watch::channel(progress.offered_count);
     let (saved_file, saved_spool) = (file.clone(), spool.clone());
+    let upgrade_check = progress.upgrade_check.clone();
+    let has_passed_check = Arc::new(AtomicBool::new(false));
+    let removes_check = has_passed_check.clone();
     let save_progress = Arc::new(move |progress: &Progress| {
-        write_state_file(&saved_file.path, PROGRESS_FORMAT_VERSION, progress)
+        let mut progress = progress.clone();
+        progress.upgrade_check.take_if(|_| removes_check.load(Ordering::Acquire));
+        write_state_file(&saved_file.path, PROGRESS_FORMAT_VERSION, &progress)
             .map_err(|cause| saved_file.describe_error(cause))?;
         saved_spool
             .remove_finalized_items(progress.finalized_count)
@@ -360,6 +373,23 @@ async fn publish_input(
                 }
                 SearchResult::Absent(_) => {}
             }
+        } else if let Some(check) = upgrade_check {
+            let (mut directory, slots) =
+                (searched_directory, check.first_slot.max(first_slot)..Slot::MAX);
+            directory.other_bids.extend(check.recorded_bids);
+            let search = Search::new(
+                driver.signer.clone(),
+                directory,
+                &driver.nodes,
+                InputStart::Any,
+                slots,
+            );
+            if let SearchResult::Found(slot) | SearchResult::Unavailable(slot) =
+                search.find_input(proven_headers).await
+            {
+                return Err(PublishError::UnrecordedPayloadAtUpgrade(slot));
+            }
+            has_passed_check.store(true, Ordering::Release);
         }
         let result = fill_spool(&spool, &mut input, &status_sender, offered_count).await;
         status_sender.send_modify(|status| status.has_ended = true);

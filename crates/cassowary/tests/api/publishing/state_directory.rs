@@ -154,6 +154,44 @@ async fn input_of_a_backup_of_release_0_6_0_is_refused_also_after_the_nonce_is_r
 }
 
 #[tokio::test]
+async fn backup_of_release_0_6_0_is_refused_after_that_release_has_published_more() {
+    let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b", "c", "d"]);
+    let [directory, backup, newest] =
+        ["key.json.state", "backup", "newest"].map(|it| network.get_path(it));
+    assert_eq!(network.run_builder(network.get_url(), &["a"], &["--keep-progress"]).await, Some(0));
+    copy_directory(&directory, &backup);
+    network.kill_builder_after(&lines, 2).await;
+    copy_directory(&directory, &newest);
+    // Both get a nonce that the bids so far do not have.
+    convert_to_release_0_6_0(&backup);
+    convert_to_release_0_6_0(&newest);
+    copy_directory(&backup, &directory);
+    // A refused run saves the progress, which must keep the check.
+    for _ in 0..2 {
+        network.expect_refusal(&lines, "of an earlier release has no record").await;
+    }
+    // The killed run has recorded its unfinalized payload.
+    copy_directory(&newest, &directory);
+    let builder = network.spawn_builder(&[network.get_url()], &lines);
+    network.expect_success(builder, &lines).await;
+}
+
+#[tokio::test]
+async fn directory_of_release_0_6_0_with_a_shared_key_needs_first_slot_once() {
+    let mut network = TestNetwork::start(SLOT_MS).await;
+    let url = network.get_url();
+    assert_eq!(network.run_builder(url.clone(), &["a"], &["--keep-progress"]).await, Some(0));
+    convert_to_release_0_6_0(&network.get_path("key.json.state"));
+    assert_eq!(network.run_builder(url.clone(), &["x"], &["--state-dir=other"]).await, Some(0));
+    network.expect_refusal(&["a", "b"], "--first-slot after the current slot").await;
+    let options = ["--keep-progress", &format!("--first-slot={}", network.read_slot() + 1)];
+    assert_eq!(network.run_builder(url.clone(), &["a", "b"], &options).await, Some(0));
+    assert_eq!(network.run_builder(url.clone(), &["y"], &["--state-dir=other"]).await, Some(0));
+    let builder = network.spawn_builder(&[url], &["a", "b", "c"]);
+    network.expect_success(builder, &["a", "x", "b", "y", "c"]).await;
+}
+
+#[tokio::test]
 async fn restored_directory_is_refused_and_the_newest_one_continues() {
     let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "a", "b", "c", "d", "e"]);
     let [directory, backup, newest] =
@@ -194,4 +232,26 @@ async fn backup_from_before_an_input_is_refused_until_its_nonce_is_removed() {
     let mut command = network.create_command(&[network.get_url()], &["a", "b"]);
     command.arg(format!("--first-slot={}", network.read_slot()));
     network.expect_success(command.spawn().unwrap(), &["a", "x", "y", "b"]).await;
+}
+
+/// Each test passes only while its bug in docs/known-issues.md shows.
+mod known_issues {
+    use super::*;
+
+    /// F1055.
+    #[tokio::test]
+    async fn backup_without_a_root_or_an_open_bid_repeats_payloads_of_its_release() {
+        let (mut network, lines) = (TestNetwork::start(SLOT_MS).await, ["a", "b"]);
+        let [directory, backup] = ["key.json.state", "backup"].map(|it| network.get_path(it));
+        let exit_code = network.run_builder(network.get_url(), &["a"], &["--keep-progress"]).await;
+        assert_eq!(exit_code, Some(0));
+        copy_directory(&directory, &backup);
+        network.kill_builder_after(&lines, 2).await;
+        convert_to_release_0_6_0(&backup);
+        // Release 0.5.3 does not write this file.
+        std::fs::remove_file(backup.join("trusted-root")).unwrap();
+        copy_directory(&backup, &directory);
+        let builder = network.spawn_builder(&[network.get_url()], &lines);
+        network.expect_success(builder, &["a", "b", "b"]).await;
+    }
 }
