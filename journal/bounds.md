@@ -163,7 +163,9 @@ byte, and all defects above were costs of valid input, which a fuzzer with 128 v
 measure. The `node` target runs under 60 scripts a second and was still gaining edges when it stopped,
 so it is the one to run longer. Line coverage was not measured.
 
-The runs took 3 to 7 minutes each, nine of them for `node` and two for `history-service`, on a loaded 32-vCPU
+On commit 95cb73af, all 30 targets ran for 60 s each without a failure. `history-service` and `stored-chain` reached under 500 executions.
+
+The first runs took 3 to 7 minutes each, nine of them for `node` and two for `history-service`, on a loaded 32-vCPU
 Zen 5 virtual machine. Edges are libFuzzer's `cov`, which includes dependencies and the target itself.
 
 | Target | Executions | Edges |
