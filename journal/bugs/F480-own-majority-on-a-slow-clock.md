@@ -18,10 +18,11 @@ Tests: `one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots` and `p
 ## A lag of over three slots (0.7.0)
 
 One peer that shared the lag hid all others, since `clock_mismatch` took the nearest clock. A node without a matching marker now waits while any peer's clock is over three slots later.
-That claim is void once two thirds of the stake have answered, if they include another validator or most peers have no later clock. A network resumes only with two thirds, so a false claim does not delay it.
+That claim is void once two thirds of the stake have answered, if they include another validator. A network resumes only with two thirds, so a false claim does not delay it.
 The first version required half of the other validators' stake. An independent model-run test then halted 50% and 20% beside one follower with a fast clock.
+The second let most peers outvote a later clock. In another such test, two slow followers made a node with all stake sign lost slots beside one with the right time.
 
-**Cost.** Half of its peers can hold a rebooted node that has two thirds of the stake and no other validator beside it. Any peer can hold a rebooted node beside a bare majority, which is mostly fenced anyway. `--waive-evidence` ends both.
+**Cost.** Any peer can hold a rebooted node that has two thirds of the stake and no other validator beside it. Any peer can hold a rebooted node beside a bare majority, which is mostly fenced anyway. `--waive-evidence` ends both.
 
 **Tests.** `restored_majority_on_a_slow_clock_waits_beside_one_peer_with_a_later_clock`, `peer_that_claims_a_later_time_does_not_stop_a_quorum_after_a_power_loss`.
 
@@ -30,5 +31,5 @@ The first version required half of the other validators' stake. An independent m
 | Case | The promise that a wait would break |
 | --- | --- |
 | No peer has a later clock | A network resumes after a power loss. Its inputs are the same: `restored_majority_without_peers_on_a_slow_clock_equals_a_reboot_at_the_earlier_time` |
-| Several nodes with two thirds share the lag, or one does with most of its peers | Peers without keys do not delay a start ([K26](K26-hostile-claims-delay-a-start.md)). One false status would halt every network after a power loss |
+| Several nodes with two thirds share the lag | Peers without keys do not delay a start ([K26](K26-hostile-claims-delay-a-start.md)). One false status would halt every network after a power loss |
 | A signer's only connected nodes are hostile, and agree with its slow clock | A signer works while any one node does. It has no chain, so those sessions equal honest ones at the earlier time |

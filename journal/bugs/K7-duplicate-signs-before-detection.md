@@ -18,7 +18,7 @@ An import needs no wait of its own: the export has stopped the source, or it has
 | Revoke the permit meanwhile | On paper: a new permit observes stopped duplicates again, and would release them |
 | Any recent marker at the path skips the wait | My first version. A standby that runs as a follower has one. The marker must now be that of a signing record in use |
 | Count the isolation from the last answer | In the first fix. An independent model-run test was slashed after a quick restart, which is an answer without evidence. It now counts from the last block with a quarter of the sync seats |
-| A copy's own marker proves a restore in place | In the first fix. That test was slashed after a `touch` of a waiting copy. One bit of the record's ID now marks such a marker |
+| A copy's own marker proves a restore in place | In the first fix. That test was slashed after a `touch` of a waiting copy. The marker must now name the same keys in use ([F1010](F1010-marker-of-unused-keys-skips-the-wait.md)) |
 | All of a signer's nodes confirm a duplicate | In the first fix. In that test one node healed and signed, while two that were cut off outvoted its evidence. Those now report that, and do not count |
 | The estimate alone decides | In the first fix. Its noise stopped one of four equal nodes in the check `interrupted_catch_up_freezes_head`. A node whose own keys have two ninths of the stake now never stops, so the fix is reliable up to a fifth |
 | Stop below a third, or below half | Not built. A side of that size is no longer one machine, and the estimate's noise would stop honest networks near the threshold |

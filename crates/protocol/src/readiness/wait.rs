@@ -219,7 +219,7 @@ impl Wait {
     }
 
     /// Returns the slot of a peer's later clock, unless the fence does not rest on the node's own, or the signers are a
-    /// quorum that another validator or most peers agree with. A network resumes only with a quorum, so a false claim does not delay it.
+    /// quorum that includes another validator. A network resumes only with a quorum, so a false claim does not delay it.
     fn find_later_clock_slot(
         &self,
         chain: &Chain,
@@ -235,10 +235,7 @@ impl Wait {
             return None;
         }
         let foreign = self.evidence.compute_foreign_share(chain, keys.get_keys());
-        // A node that is a quorum by itself has no other witness than its peers.
-        let is_minority =
-            2 * sync.iter_clock_slots().filter(is_later).count() < sync.iter_clock_slots().count();
-        let is_confirmed = stake.is_quorum() && (foreign.seen > 0 || is_minority);
+        let is_confirmed = stake.is_quorum() && foreign.seen > 0;
         (!is_confirmed).then_some(slot)
     }
 

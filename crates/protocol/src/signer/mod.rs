@@ -172,7 +172,6 @@ impl Signer {
         }
         self.may_be_copy &= self.keys.has_suspect_record();
         self.copy_wait = CopyWait::begin_wait(permit).filter(|_| self.may_be_copy);
-        self.keys.set_awaits_original(self.copy_wait.is_some());
         self.keys.expire_histories(get_epoch(permit.answer_slot));
         // Under a slow clock, the previous process looks like a duplicate. After a correction the node
         // therefore observes those keys again, as after a restart.

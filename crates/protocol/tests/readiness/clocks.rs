@@ -150,7 +150,10 @@ pub fn one_stale_peer_with_the_right_clock_reveals_a_lag_of_three_slots() {
 /// The last two hosts have no validators. One shares the slow clock of the others, and one has the right time.
 #[test]
 fn restored_majority_on_a_slow_clock_waits_beside_one_peer_with_a_later_clock() {
-    for (stake_percentages, restored_count) in [([100, 0, 0, 0, 0], 1), ([30, 30, 40, 0, 0], 2)] {
+    let sole_node = [100, 0, 0, 0, 0];
+    for (stake_percentages, restored_count) in
+        [(sole_node, 1), (sole_node, 2), ([30, 30, 40, 0, 0], 2)]
+    {
         let mut network = Network::new(&stake_percentages);
         network.run_slots(10);
         let backups = [0, 1].map(|index| network.create_backup(index));

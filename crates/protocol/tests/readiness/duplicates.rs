@@ -190,3 +190,24 @@ fn copy_that_replaces_a_waiting_copy_waits_too() {
         assert_eq!(get_reason_name(&network, 2), Some("copied_record"));
     }
 }
+
+#[test]
+fn copy_that_replaces_its_keys_without_a_record_or_other_keys_waits() {
+    for has_other_keys in [false, true] {
+        let mut network = Network::new(&[15, 80, if has_other_keys { 5 } else { 0 }]);
+        network.run_slots(120);
+        network.hosts[0].side = 1;
+        if !has_other_keys {
+            network.hosts[2].keys = network.hosts[0].keys.clone();
+            let directories =
+                Directories { keys: Default::default(), ..network.copy_directories(0) };
+            network.restore_node(2, directories);
+            network.run_slots(8);
+            assert_eq!(get_reason_name(&network, 2), Some("no_signing_record"));
+        }
+        network.hosts[2].keys = network.hosts[0].keys.clone();
+        network.restore_node(2, network.copy_directories(0));
+        network.run_slots(8);
+        assert_eq!(get_reason_name(&network, 2), Some("copied_record"));
+    }
+}

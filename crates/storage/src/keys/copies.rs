@@ -19,7 +19,7 @@ pub const FORMAT_VERSION: u32 = 3;
 #[derive(Debug, Default)]
 pub struct Table {
     pub bytes: Vec<u8>,
-    checksum: u32,
+    pub checksum: u32,
 }
 
 impl Table {

@@ -10,8 +10,13 @@ use super::machine::Machine;
 use super::marker::{LastCurrent, Marker, MarkerFile};
 use crate::{Disk, DiskJob, JobQueue, StorageError};
 
-/// Set in the ID of a record whose last fence has begun a wait for its original. A marker has no other free field.
-const COPY_ID_BIT: u128 = 1;
+/// The bits of a record's ID that hold its usage tag, and do not identify it. A marker has no other free field.
+const USAGE_TAG_MASK: u128 = u64::MAX as u128;
+
+/// Returns the usage tag of a record that signs with all keys of `table`. Any other record has the tag 0.
+fn get_usage_tag(table: &Table) -> u128 {
+    1 << 32 | u128::from(table.checksum)
+}
 
 /// What a start knows about rollbacks of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,10 +49,10 @@ pub struct RecordStore<Record> {
     pub last_current: Option<LastCurrent>,
     /// Whether `open` found a record or a marker.
     pub has_run: bool,
-    /// Whether the marker contradicts the record, and names one that was written again after its creation and is no copy.
+    /// Whether the marker contradicts the record, and names one that has signed with the same keys since its creation.
     pub has_replaced_record: bool,
-    /// Whether the next `commit_as_current` sets `COPY_ID_BIT`.
-    pub awaits_original: bool,
+    /// Whether the next write states that all keys of `table` sign here.
+    pub are_keys_in_use: bool,
     /// Holds the directory lock.
     pub directory: Option<Arc<dyn Disk>>,
     record_id: u128,
@@ -73,7 +78,7 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
         let (marker_file, marker) = MarkerFile::open(machine, name)?;
         let (trust, record_id) = match (copy.as_ref().filter(|copy| !copy.is_foreign), marker) {
             (Some(copy), Some(marker))
-                if copy.record_id == marker.record_id
+                if (copy.record_id ^ marker.record_id) & !USAGE_TAG_MASK == 0
                     && copy.sequence_number >= marker.sequence_number =>
             {
                 (RecordTrust::Current, copy.record_id)
@@ -88,6 +93,7 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
             Some(copy) => (decode_record(name, &copy.encoding)?, copy.table),
             None => Default::default(),
         };
+        let usage_tag = get_usage_tag(&table);
         let mut store = Self {
             record,
             table: Arc::new(table),
@@ -97,9 +103,10 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
             last_current: marker.and_then(|marker| marker.last_current),
             has_run,
             has_replaced_record: trust == RecordTrust::Suspect
-                && marker
-                    .is_some_and(|it| it.sequence_number > 0 && it.record_id & COPY_ID_BIT == 0),
-            awaits_original: false,
+                && marker.is_some_and(|it| {
+                    it.sequence_number > 0 && it.record_id & USAGE_TAG_MASK == usage_tag
+                }),
+            are_keys_in_use: false,
             directory: None,
             record_id,
             next_sequence_number: sequence_number.map_or(0, |number| number.saturating_add(1)),
@@ -136,7 +143,7 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
     pub fn commit_as_current(&mut self) -> Result<(), StorageError> {
         self.trust = RecordTrust::Unverified;
         self.marker_file.write_marker(None)?;
-        self.record_id = rand::random::<u128>() & !COPY_ID_BIT | u128::from(self.awaits_original);
+        self.record_id = rand::random();
         self.is_dirty = true;
         self.commit_record()?;
         self.trust = RecordTrust::Current;
@@ -166,6 +173,8 @@ impl<Record: Default + Encode + Decode> RecordStore<Record> {
         let queue = self.job_queues.iter_mut().find(|queue| queue.is_idle());
         let queue = queue.filter(|_| self.is_dirty && may_start)?;
         (self.is_dirty, self.is_urgent) = (false, false);
+        let usage_tag = if self.are_keys_in_use { get_usage_tag(&self.table) } else { 0 };
+        self.record_id = self.record_id & !USAGE_TAG_MASK | usage_tag;
         self.last_write_number += 1;
         let (number, sequence_number) = (self.last_write_number, self.next_sequence_number);
         self.next_sequence_number = sequence_number.saturating_add(1);

@@ -254,15 +254,17 @@ impl SlashingProtection {
         self.store.trust == RecordTrust::Unverified
     }
 
-    /// Returns whether the start has found this record in place of one that was in use in this boot.
+    /// Returns whether the start has found this record in place of one that has signed with the same keys in this boot.
     pub fn has_replaced_record(&self) -> bool {
         self.store.has_replaced_record
     }
 
-    /// Makes the next fence state whether the keys wait for their original, so that `has_replaced_record` is false for a
-    /// record that replaces this one.
-    pub fn set_awaits_original(&mut self, awaits_original: bool) {
-        self.store.awaits_original = awaits_original;
+    /// Call it before each write. A key that is suspect or not active can have an original elsewhere, so
+    /// `has_replaced_record` must be false for a record that replaces this one.
+    fn update_key_usage(&mut self) {
+        let mut groups = self.store.record.vote_bounds.iter_groups();
+        self.store.are_keys_in_use =
+            groups.all(|(it, _)| it.state == KeyState::Active && !it.is_suspect);
     }
 
     /// Returns whether the key of `index` is active, and its record covers no vote with the target `epoch`.
@@ -315,6 +317,7 @@ impl SlashingProtection {
             record.first_unfenced_epoch = record.first_unfenced_epoch.max(first_epoch);
             record.first_unfenced_slot = record.first_unfenced_slot.max(slot.saturating_add(1));
         }
+        self.update_key_usage();
         self.store.commit_as_current()
     }
 
@@ -510,6 +513,7 @@ impl SlashingProtection {
     }
 
     pub fn take_job(&mut self) -> Option<DiskJob> {
+        self.update_key_usage();
         self.store.take_job()
     }
 
@@ -520,6 +524,7 @@ impl SlashingProtection {
 
     /// Makes all claims and reservations durable on this thread.
     pub fn commit_record(&mut self) -> Result<(), StorageError> {
+        self.update_key_usage();
         self.store.commit_record()
     }
 }
