@@ -672,6 +672,9 @@ Independent tests found those with an F, and a review of the project's own recor
 - [F950](bugs/F950-start-states-stay-in-memory.md): A node never freed the states of its start
 - [F951](bugs/F951-fork-work-delays-votes-of-a-large-registry.md): Floods of forks delay votes with a large registry and short slots (likely cause fixed)
 - [F1000](bugs/F1000-new-stall-confirms-a-marker.md): An original took its own stall for the network's (fixed)
+- [F1010](bugs/F1010-marker-of-unused-keys-skips-the-wait.md): The marker of keys that never signed there skips a copy's wait (fixed)
+- [F1011](bugs/F1011-hostile-node-beside-cut-off-nodes.md): A signer's hostile node decides alone while the honest ones are cut off
+- [F1012](bugs/F1012-nodes-cut-off-together-lose-sync-votes.md): Two nodes that are cut off together cost their signer its sync votes
 - [F1001](bugs/F1001-same-epoch-marker-skips-the-report-fence.md): An original reported lower finality than its copy in the same epoch (fixed)
 - [F1040](bugs/F1040-removed-nonce-repeats-another-input.md): The remedy for a restored directory repeated the messages of another input (fixed)
 - [F1041](bugs/F1041-set-owner-before-the-upgrade.md): `set-owner` before an upgrade called the keys unregistered (fixed)

@@ -199,3 +199,39 @@ fn one_node_that_is_connected_again_shows_a_duplicate_beside_two_that_are_cut_of
     harness.run_step();
     assert_eq!(harness.get_reason_name(), Some("duplicate_keys"));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Node 0 is hostile, and the two honest nodes are cut off.
+    #[test]
+    #[should_panic(expected = "one node has stopped the key")]
+    fn hostile_node_beside_two_that_are_cut_off_stops_no_key() {
+        let mut harness = Harness::new(3);
+        harness.reports[0] = Some(NodeReport { has_recent_votes: true, ..create_report(9) });
+        harness.run_until(SLOT + 8, 0);
+        let (slot, message) = (SLOT + 8, DutyMessage::Vote(create_data(SLOT + 8, 9, 2)));
+        let seen = vec![SeenSignature { slot, message, signers: vec![0] }];
+        harness.exchange(0, NodeMessage::Signatures(seen));
+        harness.run_step();
+        assert_ne!(
+            harness.get_reason_name(),
+            Some("duplicate_keys"),
+            "one node has stopped the key"
+        );
+    }
+
+    /// Nodes 1 and 2 are each other's peer, and get blocks late through their tunnels.
+    #[test]
+    #[should_panic(expected = "the sync vote for the newest block is lost")]
+    fn two_nodes_that_are_cut_off_together_do_not_delay_a_sync_vote() {
+        let mut harness = Harness::new(3);
+        harness.reports = [SLOT, SLOT - 2, SLOT - 2].map(|head_slot| {
+            Some(NodeReport { head_slot, has_recent_votes: true, ..create_report(9) })
+        });
+        harness.run_until(SLOT, 4);
+        let mut messages = harness.exchange(0, request_sync_vote(1));
+        messages.extend(harness.run_until(SLOT + 1, 0));
+        assert!(!messages.is_empty(), "the sync vote for the newest block is lost");
+    }
+}
